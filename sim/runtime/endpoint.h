@@ -32,6 +32,8 @@ class Endpoint final : public Network {
   [[nodiscard]] Priority get_min_prompt_priority(PeerId peer, Duration max_delay) const override;
   [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
                                             std::size_t max_bytes) const override;
+  [[nodiscard]] double get_cpu_shortage() const override { return cpu_shortage_; }
+  void set_cpu_shortage(double shortage) { cpu_shortage_ = shortage; }
 
   [[nodiscard]] const Host& get_host() const { return host_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -66,6 +68,7 @@ class Endpoint final : public Network {
   absl::btree_map<PeerId, SessionPointer> sessions_;
   std::uint64_t next_client_peer_ = kFirstClientPeer;
   std::uint64_t sent_message_count_ = 0;
+  double cpu_shortage_ = 0;
 };
 
 }  // namespace firmdb::sim

@@ -66,7 +66,8 @@ class Endpoint::Loop {
 
   void sample_cpus(MonotonicTime now) {
     pacer.add_sample(read_cpu_wait_time(), now);
-    if (pacer.get_cpu_shortage() > kMinSampledShortage && saturation.is_sample_due(now)) {
+    if (is_paced && pacer.get_cpu_shortage() > kMinSampledShortage &&
+        saturation.is_sample_due(now)) {
       std::ifstream statistics("/proc/stat");
       saturation.add_sample(statistics, list_allowed_cpus(), now);
     }
@@ -184,7 +185,7 @@ void Endpoint::run(Actor& actor) {
     }
     const MonotonicTime now = context.now.monotonic;
     loop_->transport.set_busy(load.update_state(now));
-    if (loop_->is_paced && pacer.is_sample_due(now)) {
+    if ((loop_->is_paced || context.options.shares_cpus) && pacer.is_sample_due(now)) {
       loop_->sample_cpus(now);
     }
     // After a lone datagram the loop is nearly idle, and reacts to the next one at once.
@@ -275,7 +276,7 @@ double Endpoint::get_cpu_shortage() const {
   if (loop_->context.options.shares_cpus && loop_->pacer.has_recent_wait()) {
     return 1;
   }
-  return loop_->pacer.get_cpu_shortage() * loop_->saturation.get_ratio();
+  return loop_->is_paced ? loop_->pacer.get_cpu_shortage() * loop_->saturation.get_ratio() : 0;
 }
 
 std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {

@@ -45,9 +45,16 @@ Duration Context::get_round_trip(ReplicaIndex peer) const {
   return round_trips_[peer].value_or(max_round_trip_);
 }
 
-Duration Context::get_election_timeout() const {
-  return health.get_silence_timeout() + max_round_trip_;
+// A follower reports a shortage only if it shares its CPUs with leaders. A silent leader then most
+// likely waits for one too, and its successor would as well: journal/credits.md.
+Duration Context::get_silence_timeout() const {
+  constexpr double kShortageFactor = 2;
+  const auto timeout = std::chrono::floor<Duration>(
+      options.min_election_timeout * (1 + (kShortageFactor * network_.get_cpu_shortage())));
+  return std::max(health.get_silence_timeout(), std::min(timeout, options.max_election_timeout));
 }
+
+Duration Context::get_election_timeout() const { return get_silence_timeout() + max_round_trip_; }
 
 bool Context::observe_restart_epoch(ReplicaIndex peer, std::uint64_t epoch) {
   const std::uint64_t previous = std::exchange(peer_epochs_[peer], epoch);

@@ -85,6 +85,8 @@ class Context {
   }
   /// The longest round trip between any two voters.
   [[nodiscard]] Duration get_shard_round_trip() const { return shard_round_trip_; }
+  /// HealthMonitor::get_silence_timeout(), or more while this node waits for CPUs.
+  [[nodiscard]] Duration get_silence_timeout() const;
   /// Includes the backoff.
   [[nodiscard]] Duration get_election_timeout() const;
 

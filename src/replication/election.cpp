@@ -344,7 +344,7 @@ RunningTime Election::get_deadline() const {
                                  ? -std::min(context_.get_max_base_round_trip() / 2,
                                              context_.options.min_election_timeout / 3)
                                  : get_delay_allowance();
-  return std::max(timer_start_ + context_.health.get_silence_timeout() + allowance + delay,
+  return std::max(timer_start_ + context_.get_silence_timeout() + allowance + delay,
                   yield_until_.value_or(RunningTime{}));
 }
 

@@ -186,6 +186,21 @@ bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes)
                      may_have_episodes);
 }
 
+Criticality EpisodeTracker::find_matched_criticality() const {
+  Criticality criticality = 0;
+  for (const Rule* rule : matching_rules_) {
+    criticality = std::max(criticality, evaluate_criticality(*rule, cells_.data()));
+  }
+  return criticality;
+}
+
+bool EpisodeTracker::has_failure(ByteView key) {
+  const state::RowEpisodes* row = view_.find_episodes(key);
+  return row != nullptr && std::ranges::any_of(row->episodes, [](const state::Episode& episode) {
+           return episode.progress.root.failure || episode.progress.has_retryable_failure();
+         });
+}
+
 std::vector<const Rule*> EpisodeTracker::match_rules(const RowEvent& event) {
   matching_rules_.clear();
   cells_.resize(event.row.size());
@@ -209,8 +224,8 @@ void EpisodeTracker::report_condition_errors(const RowEvent& event,
   const std::vector<program::RuleId> reported = std::exchange(failed, {});
   for (const Rule* rule : rules) {
     const bool is_reported = std::ranges::count(reported, rule->id) > 0;
-    if (!is_reported && limiter_.try_skip_firing(*rule, cells_.data(), event.key, event.version,
-                                                 FiringLimiter::Work::kFirstFiring)) {
+    if (!is_reported && limiter_.try_skip_firing(*rule, event.table, cells_.data(), event.key,
+                                                 FiringLimiter::Work::kFiring)) {
       continue;
     }
     failed.push_back(rule->id);
@@ -397,7 +412,7 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
                                                         const state::Episode& episode,
                                                         const RowEvent& event) {
   SensorFiring root;
-  if (limiter_.try_skip_firing(rule, cells_.data(), event.key, event.version,
+  if (limiter_.try_skip_firing(rule, event.table, cells_.data(), event.key,
                                FiringLimiter::Work::kProbe) ||
       make_root(rule, event, &episode, RootKind::kProbe, root)) {
     return std::nullopt;
@@ -509,9 +524,8 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind != FiringKind::kFirst;
-  if (limiter_.try_skip_firing(
-          rule, cells_.data(), event.key, event.version,
-          is_repeat ? FiringLimiter::Work::kRepeat : FiringLimiter::Work::kFirstFiring) ||
+  if (limiter_.try_skip_firing(rule, event.table, cells_.data(), event.key,
+                               FiringLimiter::Work::kFiring) ||
       limiter_.try_skip_keys(rule, cells_.data())) {
     return;
   }

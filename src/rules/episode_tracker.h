@@ -40,6 +40,10 @@ class EpisodeTracker {
   /// `may_have_episodes` is false if the row is known to have none. Returns whether any rule
   /// has an open episode or a failed condition after a sample, or matches another event.
   bool handle_event(const RowEvent& event, bool may_have_episodes = true);
+  /// The highest criticality of the rules that the last event matched, or 0. Its row must exist.
+  [[nodiscard]] Criticality find_matched_criticality() const;
+  /// Whether an episode of the sensor `key` has a failure that its next event may retry.
+  bool has_failure(ByteView key);
   void on_firing_ended(const state::Firing& firing);
   /// The next poll ends the sensor's episodes, unless a sample has registered it again.
   void on_sensor_retired(ByteView key);

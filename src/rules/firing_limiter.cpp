@@ -6,24 +6,18 @@
 namespace firmdb::rules {
 namespace {
 
-/// A refusal causes no skipping before a reading has waited this long.
+/// Readings that wait for less than this are only a batch.
 constexpr Duration kMinBacklogDelay = std::chrono::milliseconds(5);
-/// Beyond these delays, a criticality is skipped although none of its firings is refused. They may
-/// run at other sites, or fail before admission. The less critical ones are skipped first.
-constexpr Duration kMaxBacklogDelay = std::chrono::milliseconds(15);
-constexpr Duration kDelayPerCriticality = std::chrono::milliseconds(2);
-constexpr Duration kTopDelayPerCriticality = std::chrono::milliseconds(6);
-constexpr Duration kExcessHoldTime = std::chrono::seconds(1);
-/// At this multiple of those delays, not even a sample's first new episode fires.
-constexpr int kSaturationFactor = 3;
-constexpr Duration kSaturationHoldTime = std::chrono::milliseconds(100);
+/// No run queue defers the messages and records of a firing for another site, so such firings may
+/// take only a part of the time.
+constexpr std::size_t kCreditsPerHandoff = 3;
 /// A poll makes more firings than it runs tasks, so a storm fills the run queue and is shed there.
 constexpr std::uint64_t kFiringsPerTask = 2;
 constexpr std::uint64_t kMinWorkLimit = 16;
 /// A rule that fires rarely does not cause the storm, and its event may not recur.
-constexpr Duration kAllowanceWindow = std::chrono::milliseconds(100);
-constexpr int kAllowancePerRule = 8;
-constexpr int kTotalAllowance = 1024;
+constexpr Duration kRarityWindow = std::chrono::milliseconds(100);
+constexpr int kMaxRareFiringsPerRule = 8;
+constexpr int kMaxRareFirings = 1024;
 
 }  // namespace
 
@@ -41,70 +35,55 @@ void FiringLimiter::set_task_limit(std::uint64_t task_limit) {
 }
 
 void FiringLimiter::update_backlog(const TableBacklogs& backlog) {
-  const MonotonicTime now = context_.node.now.monotonic;
   has_backlog_ = !backlog.empty();
-  if (!has_backlog_ && now >= slow_until_ && !storm_rules_.empty()) {
-    storm_rules_.clear();
-  }
-  is_delayed_ = has_backlog_ && (is_delayed_ || backlog.get_delay(now) > kMinBacklogDelay);
-  for (Criticality criticality = 0; is_delayed_ && criticality <= kMaxCriticality; ++criticality) {
-    const bool is_top = criticality >= context_.queue.get_top_criticality();
-    const Duration max_delay = kMaxBacklogDelay + (criticality * (is_top ? kTopDelayPerCriticality
-                                                                         : kDelayPerCriticality));
-    const Duration delay = backlog.get_delay(criticality, now);
-    if (delay > max_delay) {
-      excess_until_[criticality] = now + kExcessHoldTime;
-    }
-    if (delay > kSaturationFactor * max_delay) {
-      saturated_until_[criticality] = now + kSaturationHoldTime;
-      slow_until_ = now + kExcessHoldTime;
-    }
-  }
+  is_delayed_ = has_backlog_ &&
+                (is_delayed_ || backlog.get_delay(context_.node.now.monotonic) > kMinBacklogDelay);
 }
 
-bool FiringLimiter::try_use_allowance(program::RuleId rule, bool needs_quiet_rule) {
+bool FiringLimiter::is_rare_rule(program::RuleId rule) {
   if (const MonotonicTime now = context_.node.now.monotonic; now >= window_end_) {
-    if (now >= window_end_ + kAllowanceWindow) {
+    if (now >= window_end_ + kRarityWindow) {
       firing_counts_.clear();
     }
-    window_end_ = now + kAllowanceWindow;
+    window_end_ = now + kRarityWindow;
     previous_firing_counts_ = std::exchange(firing_counts_, {});
-    total_allowed_count_ = 0;
+    rare_firing_count_ = 0;
   }
-  if (++firing_counts_[rule] > kAllowancePerRule || total_allowed_count_ == kTotalAllowance ||
-      (needs_quiet_rule && previous_firing_counts_[rule] > kAllowancePerRule)) {
+  if (++firing_counts_[rule] > kMaxRareFiringsPerRule || rare_firing_count_ == kMaxRareFirings ||
+      previous_firing_counts_[rule] > kMaxRareFiringsPerRule) {
     return false;
   }
-  ++total_allowed_count_;
+  ++rare_firing_count_;
   return true;
 }
 
-bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Datum* cells,
-                                    ByteView key, Timestamp version, Work work) {
-  const bool may_skip =
-      has_backlog_ || (context_.node.now.monotonic < slow_until_ &&
-                       storm_rules_.contains(rule.id) && skipped_firings_.has_skipped(key));
-  if (!may_skip || rule.event != program::RuleEvent::kReading) {
+bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Table& table,
+                                    const program::Datum* cells, ByteView key, Work work) {
+  if (rule.event != program::RuleEvent::kReading ||
+      (!is_delayed_ && !skipped_firings_.has_skipped(key))) {
     return false;
   }
-  const Criticality criticality = evaluate_criticality(rule, cells);
-  // A local firing that is skipped while others are refused would only have displaced one.
-  const bool is_excess = context_.node.now.monotonic < excess_until_[criticality] ||
-                         (is_delayed_ && admission_.is_refusing_rules(criticality) &&
-                          !program::has_remote_action(rule, cells, context_.get_site()));
-  if (!is_excess || try_use_allowance(rule.id, is_saturated(criticality))) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const Criticality criticality = rule.is_shadow ? 0 : evaluate_criticality(rule, cells);
+  const MonotonicTime free_at =
+      busy_until_[criticality] -
+      txn::Admission::get_max_wait(rule.constant_deadline.value_or(table.valid_for));
+  if (free_at <= now || is_rare_rule(rule.id)) {
+    const std::size_t credit_count = program::has_remote_action(rule, cells, context_.get_site())
+                                         ? kCreditsPerHandoff
+                                         : admission_.count_credits(rule.id);
+    const auto cost = std::chrono::ceil<Duration>(credit_count * get_credit_time());
+    for (MonotonicTime& busy_until : std::span(busy_until_).first(criticality + 1)) {
+      // Invariant: a storm's effect ends within a second of its last firing.
+      busy_until = std::min(std::max(busy_until, now) + cost,
+                            now + txn::Admission::kMaxWaitTime + sched::CreditPool::kEpochLength);
+    }
     return false;
   }
-  if (work == Work::kFirstFiring && !rule.is_shadow && !is_saturated(criticality) &&
-      (version != exempt_version_ || criticality > exempt_criticality_)) {
-    exempt_version_ = version;
-    exempt_criticality_ = criticality;
-    return false;
-  }
+  skipping_until_[criticality] = now + sched::CreditPool::kEpochLength;
   context_.node.metrics.increment(site::Counter::kSkippedFirings);
-  storm_rules_.insert(rule.id);
   if (work != Work::kProbe) {
-    skipped_firings_.add_firing(rule, criticality, Reason::kOverload);
+    skipped_firings_.add_firing(rule, evaluate_criticality(rule, cells), Reason::kOverload);
   }
   return true;
 }

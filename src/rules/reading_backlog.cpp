@@ -1,7 +1,5 @@
 #include "rules/reading_backlog.h"
 
-#include <ranges>
-
 #include "program/rule_set.h"
 
 namespace firmdb::rules {
@@ -87,17 +85,6 @@ void ReadingBacklog::remove_entry(Entry& entry) {
     byte_count_ -= sizeof(Entry) + entries_.front().row_storage.size();
     ++first_sequence_;
   }
-}
-
-Duration ReadingBacklog::get_delay(Criticality criticality, MonotonicTime now) const {
-  if (std::ranges::all_of(levels_ | std::views::take(2 * criticality), is_empty)) {
-    return get_delay(now);
-  }
-  Duration delay{};
-  for (const std::deque<Entry*>& level : levels_ | std::views::drop(2 * criticality)) {
-    delay = level.empty() ? delay : std::max(delay, now - level.front()->queued_at);
-  }
-  return delay;
 }
 
 }  // namespace firmdb::rules

@@ -68,9 +68,6 @@ class ReadingBacklog {
   [[nodiscard]] Duration get_delay(MonotonicTime now) const {
     return empty() ? Duration() : now - entries_.front().queued_at;
   }
-  /// The delay for which firings of `criticality` are responsible. While less critical entries
-  /// wait, that is only the delay of the entries at or above it.
-  [[nodiscard]] Duration get_delay(Criticality criticality, MonotonicTime now) const;
 
   [[nodiscard]] bool is_full() const { return byte_count_ >= kMaxBytes; }
   /// Entries are numbered from 0.

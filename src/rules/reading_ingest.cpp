@@ -379,7 +379,7 @@ void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog:
   FiringLimiter& limiter = episodes_.get_limiter();
   store_reading(catalog, *table, reading, sensors_.find_sensor(reading.key, queued.key_hash),
                 !reading.matching_rules.empty() || is_outdated,
-                is_ranked && !rank.needs_every_sample && limiter.is_saturated(*rank.criticality) &&
+                is_ranked && !rank.needs_every_sample && limiter.is_skipping(*rank.criticality) &&
                     limiter.get_skipped_firings().has_skipped(reading.key, rank.match_hash));
   if (is_ranked) {
     limiter.get_skipped_firings().set_match_hash(reading.key, rank.match_hash, rank.top_match_hash);
@@ -411,8 +411,15 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
 
 std::uint64_t ReadingIngest::scale_task_limit(std::uint64_t task_limit) const {
   constexpr std::uint64_t kMinTaskCount = 4;
-  return std::max(task_limit * (kStoredBytesPerPoll - displaced_bytes_) / kStoredBytesPerPoll,
-                  std::min(task_limit, kMinTaskCount));
+  constexpr Duration kMaxTopDelay = std::chrono::milliseconds(5);
+  std::uint64_t limit = task_limit * (kStoredBytesPerPoll - displaced_bytes_) / kStoredBytesPerPoll;
+  // A top class that lacks credits gains nothing from time that makes its own firings late.
+  if (const Criticality top = context_.queue.get_top_criticality();
+      context_.node.policy.admission_level > top && backlogs_.has_backlog(top)) {
+    const Duration delay = backlogs_.get_delay(context_.node.now.monotonic);
+    limit = limit * kMaxTopDelay / std::max(delay, kMaxTopDelay);
+  }
+  return std::max(limit, std::min(task_limit, kMinTaskCount));
 }
 
 const state::Sensor& ReadingIngest::store_sample(const state::Sensor* sensor,

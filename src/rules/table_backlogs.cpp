@@ -30,14 +30,4 @@ Duration TableBacklogs::get_delay(MonotonicTime now) const {
   return delay;
 }
 
-Duration TableBacklogs::get_delay(Criticality criticality, MonotonicTime now) const {
-  Duration delay{};
-  for (const auto& [id, table] : tables_) {
-    if (table.rank >= criticality) {
-      delay = std::max(delay, table.backlog.get_delay(criticality, now));
-    }
-  }
-  return delay;
-}
-
 }  // namespace firmdb::rules

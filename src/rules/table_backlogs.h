@@ -40,9 +40,6 @@ class TableBacklogs {
   }
   /// How long the oldest entry has waited.
   [[nodiscard]] Duration get_delay(MonotonicTime now) const;
-  /// The longest ReadingBacklog::get_delay() for `criticality`. Firings that outrank a table are
-  /// not responsible for its delay.
-  [[nodiscard]] Duration get_delay(Criticality criticality, MonotonicTime now) const;
 
  private:
   struct TableBacklog {

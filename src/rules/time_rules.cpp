@@ -16,6 +16,12 @@ constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(10);
 /// Bounds the lifetime of a timer that an earlier one has replaced.
 constexpr Duration kMaxTimerDelay = std::chrono::seconds(10);
 
+/// Recurring expiry events take at most one in this many of the credits, after a burst.
+constexpr int kRecurrenceShareDivisor = 4;
+constexpr Duration kRecurrenceBurstTime = std::chrono::milliseconds(100);
+/// This many events that fire nothing cost as much as one firing.
+constexpr int kEventsPerCredit = 16;
+
 /// Returns nullopt if `table` has no enabled expiry rule.
 std::optional<Duration> find_expiry_interval(const program::Table& table) {
   if (table.rule_index == nullptr || !table.rule_index->has_rules(RuleEvent::kExpiry)) {
@@ -54,6 +60,7 @@ void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
     unwatched_ranges_ = std::move(ranges);
     watches_.clear();
     expiries_ = {};
+    recurring_keys_.clear();
   }
 }
 
@@ -73,9 +80,11 @@ void TimeRules::watch_reading(const program::Table& table, ByteView key, WallTim
   }
 }
 
-void TimeRules::schedule_event(ByteView key, MonotonicTime event_at) {
+void TimeRules::schedule_event(ByteView key, MonotonicTime event_at,
+                               std::optional<Criticality> recurring_criticality) {
   Watch& watch = watches_[absl::string_view(key.data(), key.size())];
   watch.event_at = event_at;
+  watch.recurring_criticality = recurring_criticality;
   if (event_at < watch.timer_at) {
     watch.timer_at = std::min(event_at, context_.node.now.monotonic + kMaxTimerDelay);
     expiries_.add_timer(watch.timer_at, program::Key(key));
@@ -88,13 +97,38 @@ void TimeRules::handle_timer(const program::Key& key) {
   if (watch == watches_.end() || watch->second.timer_at > now) {
     return;
   }
-  const MonotonicTime event_at = watch->second.event_at;
+  const auto [event_at, timer_at, criticality] = watch->second;
   watches_.erase(watch);
   if (event_at > now) {
-    schedule_event(key, event_at);
+    schedule_event(key, event_at, criticality);
+  } else if (criticality) {
+    recurring_keys_[{program::get_table_id(key), *criticality, episodes_.has_failure(key)}]
+        .push_back(key);
   } else {
     raise_expiry_event(key, context_.node.get_steady_time());
   }
+}
+
+void TimeRules::raise_recurring_event() {
+  auto lane = recurring_keys_.upper_bound(last_lane_);
+  lane = lane != recurring_keys_.end() ? lane : recurring_keys_.begin();
+  last_lane_ = lane->first;
+  const program::Key key = std::move(lane->second.front());
+  lane->second.pop_front();
+  if (lane->second.empty()) {
+    recurring_keys_.erase(lane);
+  }
+  const std::uint64_t first_work_count = context_.node.work_count;
+  // Otherwise the sensor has reported since.
+  if (!watches_.contains(key)) {
+    raise_expiry_event(key, context_.node.get_steady_time());
+  }
+  const double credit_count =
+      static_cast<double>(context_.node.work_count - first_work_count) + (1.0 / kEventsPerCredit);
+  next_recurrence_at_ =
+      std::max(next_recurrence_at_, context_.node.now.monotonic - kRecurrenceBurstTime) +
+      std::chrono::ceil<Duration>(kRecurrenceShareDivisor * credit_count *
+                                  episodes_.get_limiter().get_credit_time());
 }
 
 void TimeRules::expire_reading(const program::Table& table, ByteView key, WallTime sampled_at) {
@@ -148,7 +182,8 @@ void TimeRules::raise_expiry_event(const program::Key& key, WallTime event_time)
     episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, key, *row, event_time,
                             latest.timestamp, false, last_data_time});
   }
-  schedule_event(key, context_.node.now.monotonic + expiry_intervals_[table.id].repeat_interval);
+  schedule_event(key, context_.node.now.monotonic + expiry_intervals_[table.id].repeat_interval,
+                 row ? episodes_.find_matched_criticality() : Criticality{0});
 }
 
 void TimeRules::raise_timer_event() {
@@ -180,12 +215,19 @@ MonotonicTime TimeRules::poll() {
   const std::uint64_t end_work_count =
       context_.node.work_count + episodes_.get_limiter().get_work_limit();
   for (std::size_t row_count = 0;
-       !due_keys_.empty() && row_count < kRowsPerStep && context_.node.work_count < end_work_count;
-       ++row_count, due_keys_.pop_front()) {
-    handle_timer(due_keys_.front());
+       row_count < kRowsPerStep && context_.node.work_count < end_work_count; ++row_count) {
+    if (!due_keys_.empty()) {
+      handle_timer(due_keys_.front());
+      due_keys_.pop_front();
+    } else if (!recurring_keys_.empty() && next_recurrence_at_ <= now) {
+      raise_recurring_event();
+    } else {
+      break;
+    }
   }
   if (unwatched_ranges_.empty()) {
-    return due_keys_.empty() ? std::min(next_timer_event_at_, expiries_.get_next_time()) : now;
+    return std::min({next_timer_event_at_, due_keys_.empty() ? expiries_.get_next_time() : now,
+                     recurring_keys_.empty() ? MonotonicTime::max() : next_recurrence_at_});
   }
   watch_stored_readings();
   return now;

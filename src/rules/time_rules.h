@@ -1,6 +1,8 @@
 // Raises the events of rules that no request causes: timers and the expiry of readings.
 #pragma once
 
+#include <map>
+
 #include "rules/episode_tracker.h"
 
 namespace firmdb::rules {
@@ -25,7 +27,12 @@ class TimeRules {
     MonotonicTime event_at;
     /// Not after `event_at`.
     MonotonicTime timer_at = MonotonicTime::max();
+    /// Set if the event recurs: the highest criticality of the rules that the last one matched.
+    std::optional<Criticality> recurring_criticality;
   };
+  /// Recurring events take turns by table, by Watch::recurring_criticality, and by whether they
+  /// retry a failure. So many silent sensors delay only the events that are like theirs.
+  using Lane = std::tuple<program::TableId, Criticality, bool>;
 
   struct ExpiryIntervals {
     Duration valid_for{};
@@ -37,10 +44,12 @@ class TimeRules {
 
   void request_timer_event();
   void raise_timer_event();
-  void schedule_event(ByteView key, MonotonicTime event_at);
+  void schedule_event(ByteView key, MonotonicTime event_at,
+                      std::optional<Criticality> recurring_criticality = std::nullopt);
   void handle_timer(const program::Key& key);
   void raise_expiry_event(const program::Key& key, WallTime event_time);
   void watch_stored_readings();
+  void raise_recurring_event();
 
   site::LeaderContext& context_;
   EpisodeTracker& episodes_;
@@ -54,6 +63,11 @@ class TimeRules {
   sched::TimerQueue<program::Key> expiries_;
   /// The keys of `expiries_` that are due, and wait for a poll with time for their firings.
   std::deque<program::Key> due_keys_;
+  /// The recurring events that are due. No lane is empty.
+  std::map<Lane, std::deque<program::Key>> recurring_keys_;
+  Lane last_lane_;
+  /// When the recurring events so far are within their share of the site's credits.
+  MonotonicTime next_recurrence_at_;
 };
 
 }  // namespace firmdb::rules

@@ -1,25 +1,23 @@
 #include "sched/credit_pool.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
 namespace firmdb::sched {
 namespace {
 
-/// A low estimate of a transaction's NodeContext::work_count, so that credits never idle a CPU.
-constexpr double kWorkPerTransaction = 12;
 /// A ready task shows that the thread is behind, whatever the estimate says.
 constexpr std::size_t kCreditsPerTask = 8;
 constexpr double kTopClassFactor = 2;
 /// The share of the lower classes' credits that a full CPU shortage removes.
 constexpr double kShortageFactor = 0.25;
-constexpr double kMinCreditCount = 32;
+constexpr int kMinCreditCount = 32;
 
 }  // namespace
 
-void CreditPool::update_limits(MonotonicTime now, std::chrono::nanoseconds work_cost,
-                               double cpu_shortage) {
+void CreditPool::update_limits(MonotonicTime now, const Load& load) {
   for (std::uint32_t count = 0; count < kLifetimeEpochs && now >= epoch_end_; ++count) {
     epoch_end_ += kEpochLength;
     const Counts returned = std::exchange(epoch_counts_[++epoch_ % kLifetimeEpochs], {});
@@ -28,10 +26,13 @@ void CreditPool::update_limits(MonotonicTime now, std::chrono::nanoseconds work_
   if (now >= epoch_end_) {
     epoch_end_ = now + kEpochLength;
   }
-  const double count = std::max(
-      (kLifetimeEpochs * kEpochLength) / (kWorkPerTransaction * work_cost), kMinCreditCount);
+  credit_time_ = std::min<std::chrono::nanoseconds>(kWorkPerCredit * load.work_cost,
+                                                    kLifetime / kMinCreditCount);
+  const auto count = static_cast<double>(kLifetime / credit_time_);
   top_limit_ = static_cast<std::size_t>(kTopClassFactor * count);
-  lower_limit_ = static_cast<std::size_t>(count * (1 - (kShortageFactor * cpu_shortage)));
+  // A thread that keeps up shows that its transactions cost less than the estimate.
+  const double factor = std::lerp(1 + load.slack, 1 - kShortageFactor, load.cpu_shortage);
+  lower_limit_ = static_cast<std::size_t>(factor * count);
 }
 
 Credits CreditPool::take_credits(Criticality criticality, std::size_t count) {

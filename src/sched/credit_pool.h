@@ -22,9 +22,20 @@ class CreditPool {
   /// nothing.
   static constexpr Duration kEpochLength = std::chrono::milliseconds(4);
   static constexpr std::uint32_t kLifetimeEpochs = 8;
+  static constexpr Duration kLifetime = kLifetimeEpochs * kEpochLength;
+  /// A low estimate of a typical transaction's NodeContext::work_count, so that credits never idle
+  /// a CPU.
+  static constexpr std::size_t kWorkPerCredit = 12;
 
-  /// `work_cost` is PollBudget::get_work_cost(), and `cpu_shortage` is Network::get_cpu_shortage().
-  void update_limits(MonotonicTime now, std::chrono::nanoseconds work_cost, double cpu_shortage);
+  struct Load {
+    /// See PollBudget for these two.
+    std::chrono::nanoseconds work_cost{};
+    double slack = 0;
+    /// See Network::get_cpu_shortage().
+    double cpu_shortage = 0;
+  };
+
+  void update_limits(MonotonicTime now, const Load& load);
 
   Credits take_credits(Criticality criticality, std::size_t count);
   /// Does nothing if they have returned by themselves.
@@ -40,14 +51,17 @@ class CreditPool {
   [[nodiscard]] std::size_t count_held_credits(Criticality min_criticality) const;
   /// Below the top class.
   [[nodiscard]] std::size_t get_limit() const { return lower_limit_; }
+  /// The time of the work that one credit stands for.
+  [[nodiscard]] std::chrono::nanoseconds get_credit_time() const { return credit_time_; }
   /// When the oldest credits return.
   [[nodiscard]] MonotonicTime get_epoch_end() const { return epoch_end_; }
 
  private:
   using Counts = std::array<std::size_t, kMaxCriticality + 1>;
 
-  std::size_t top_limit_ = SIZE_MAX;
-  std::size_t lower_limit_ = SIZE_MAX;
+  std::size_t top_limit_ = UINT16_MAX;
+  std::size_t lower_limit_ = UINT16_MAX;
+  std::chrono::nanoseconds credit_time_{};
   std::uint32_t epoch_ = 0;
   MonotonicTime epoch_end_;
   /// The sum of `epoch_counts_`.

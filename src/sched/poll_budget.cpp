@@ -17,7 +17,7 @@ constexpr double kPriorWorkCount = 192;
 constexpr double kPriorCostUs = 3;
 /// A sample counts as at most this multiple of the estimate, so that one stall barely moves it.
 constexpr double kMaxSampleFactor = 4;
-/// Samples decay with these time constants, while the thread is saturated and while it is not.
+/// Samples decay with these time constants, while the thread is busy and while it is not.
 constexpr double kBusyDecayUs = 32'000;
 constexpr double kIdleDecayUs = 128'000;
 
@@ -26,12 +26,12 @@ constexpr double kIdleDecayUs = 128'000;
 void PollBudget::measure_cost(Duration interval, std::uint64_t work_count) {
   auto time_us = static_cast<double>(interval.count());
   const auto count = static_cast<double>(work_count);
-  if (is_saturated_) {
+  if (is_busy_) {
     time_us = std::min(time_us, kMaxSampleFactor * count * Microseconds(get_work_cost()).count());
     busy_time_us_ += time_us;
     busy_work_count_ += count;
   }
-  const double decay = 1 / (1 + (time_us / (is_saturated_ ? kBusyDecayUs : kIdleDecayUs)));
+  const double decay = 1 / (1 + (time_us / (is_busy_ ? kBusyDecayUs : kIdleDecayUs)));
   busy_time_us_ *= decay;
   busy_work_count_ *= decay;
 }
@@ -41,6 +41,8 @@ std::chrono::nanoseconds PollBudget::get_work_cost() const {
       Microseconds(busy_time_us_ + (kPriorWorkCount * kPriorCostUs)) /
       (busy_work_count_ + kPriorWorkCount));
 }
+
+double PollBudget::get_slack() const { return std::max(1 - (busy_time_us_ / kBusyDecayUs), 0.0); }
 
 std::uint64_t PollBudget::begin_poll(MonotonicTime now, std::uint64_t work_count) {
   measure_cost(now - last_poll_at_, work_count - last_work_count_);

@@ -252,7 +252,7 @@ MonotonicTime Leader::get_next_task_time() const {
 
 // A task cannot be preempted. After a long one, more critical work has the thread to itself for as
 // long, so that it does not wait for another long task at each of its steps.
-void Leader::run_tasks() {
+void Leader::run_tasks(bool has_waiting_readings) {
   const MonotonicTime now = context_.node.now.monotonic;
   if (const auto started_at = std::exchange(long_poll_started_at_, std::nullopt)) {
     context_.queue.pause_last_level(now + std::min(now - *started_at, kMaxPause));
@@ -267,7 +267,7 @@ void Leader::run_tasks() {
     deliver_local_messages();
     ++work_count;
   }
-  poll_budget_.end_poll(get_next_task_time() <= now);
+  poll_budget_.end_poll(get_next_task_time() <= now, has_waiting_readings);
   if (work_count - first_work_count >= kLongPollWork) {
     long_poll_started_at_ = now;
   }
@@ -311,7 +311,7 @@ MonotonicTime Leader::poll() {
   handle_queued_messages();
   adopt_compiled_catalog();
   catalog_service_.update_role_version(catalog_);
-  coordinator_.get_admission().update_policy(poll_budget_.get_work_cost());
+  coordinator_.get_admission().update_policy(poll_budget_);
   const MonotonicTime heartbeat_at = send_heartbeats();
   handle_shard_events();
   arming_.poll();
@@ -319,7 +319,7 @@ MonotonicTime Leader::poll() {
   const MonotonicTime ingest_at = publishes_.poll();
   order_.poll();
   deliver_local_messages();
-  run_tasks();
+  run_tasks(ingest_at <= now.monotonic);
   context_.log.run_passed_barriers();
   const MonotonicTime recheck_at = catalog_ ? episodes_.poll(*catalog_) : MonotonicTime::max();
   const MonotonicTime release_at = catalog_ ? release_.poll(*catalog_) : MonotonicTime::max();
@@ -355,7 +355,7 @@ void Leader::describe_load(protocol::StatusReply& status) const {
   add_gauge("firmdb_admission_level", context_.node.policy.admission_level);
   add_gauge("firmdb_queued_tasks", context_.queue.size());
   add_gauge("firmdb_held_firings", coordinator_.get_admission().count_waiting_firings());
-  add_gauge("firmdb_credits", coordinator_.get_admission().get_credit_limit());
+  add_gauge("firmdb_credits", coordinator_.get_admission().get_credits().get_limit());
   add_gauge("firmdb_open_transactions", coordinator_.get_transaction_count());
   add_gauge("firmdb_log_latency_seconds",
             std::chrono::duration<double>(context_.log.get_latency()).count());

@@ -2,6 +2,8 @@
 // and applied records to them.
 #pragma once
 
+#include <list>
+
 #include "participant/block_collector.h"
 #include "participant/read_service.h"
 #include "participant/voter.h"
@@ -125,10 +127,18 @@ class Leader final : public state::StateObserver {
     protocol::Request request;
     std::size_t byte_count = 0;
     MonotonicTime expires_at;
+    /// From then on, its answer does not wait for a newer catalog.
+    MonotonicTime overdue_at;
+    /// Set if it waits for its statement's compilation. While it is true, a retry is useless.
+    std::shared_ptr<const bool> is_compiling;
   };
 
   // leader_clients.cpp
   Handling dispatch_request(PeerId peer, const Login& login, protocol::Request& request);
+  /// Notes what `deferred` waits for, after a dispatch.
+  void watch_request(DeferredRequest& deferred);
+  /// Returns true if `deferred` is done or has expired.
+  bool retry_request(DeferredRequest& deferred);
   MonotonicTime retry_deferred_requests();
   void adopt_compiled_catalog();
 
@@ -140,7 +150,7 @@ class Leader final : public state::StateObserver {
   void handle_shard_events();
   void deliver_local_messages();
   [[nodiscard]] MonotonicTime get_next_task_time() const;
-  void run_tasks();
+  void run_tasks(bool has_waiting_readings);
   /// Returns when to call it again.
   MonotonicTime send_heartbeats();
   /// For more open blocks than a heartbeat lists.
@@ -187,7 +197,7 @@ class Leader final : public state::StateObserver {
   StreamService streams_{context_, link_, programs_.get_catalogs()};
   CursorService cursors_{context_, link_, catalog_};
 
-  std::vector<DeferredRequest> deferred_requests_;
+  std::list<DeferredRequest> deferred_requests_;
   std::size_t deferred_bytes_ = 0;
   /// The subscribers that act as a role other than their certificate's.
   absl::flat_hash_map<PeerId, Login> acting_subscribers_;

@@ -126,7 +126,32 @@ void Leader::handle_client_request(PeerId peer, const Login& login, protocol::Re
     deferred_requests_.push_back(
         {peer, login, std::move(request), byte_count, context_.node.now.monotonic + kMaxDeferral});
     deferred_bytes_ += byte_count;
+    watch_request(deferred_requests_.back());
   }
+}
+
+void Leader::watch_request(DeferredRequest& deferred) {
+  deferred.overdue_at = find_overdue_time(deferred.request, context_);
+  const auto* execute = std::get_if<protocol::Execute>(&deferred.request);
+  deferred.is_compiling =
+      execute != nullptr && catalog_
+          ? programs_.get_statements().watch_statement(catalog_->source.version, execute->text)
+          : nullptr;
+}
+
+bool Leader::retry_request(DeferredRequest& deferred) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (now >= deferred.expires_at) {
+    return true;
+  }
+  if (deferred.is_compiling && *deferred.is_compiling && now < deferred.overdue_at) {
+    return false;
+  }
+  if (dispatch_request(deferred.peer, deferred.login, deferred.request) == Handling::kDone) {
+    return true;
+  }
+  watch_request(deferred);
+  return false;
 }
 
 MonotonicTime Leader::retry_deferred_requests() {
@@ -135,18 +160,14 @@ MonotonicTime Leader::retry_deferred_requests() {
   if (std::exchange(seen_completion_count_, completion_count) != completion_count ||
       now >= retry_deferred_at_) {
     retry_deferred_at_ = now + kDeferredRetryInterval;
-    std::erase_if(deferred_requests_, [&](DeferredRequest& deferred) {
-      const bool is_done =
-          now >= deferred.expires_at ||
-          dispatch_request(deferred.peer, deferred.login, deferred.request) == Handling::kDone;
+    deferred_requests_.remove_if([&](DeferredRequest& deferred) {
+      const bool is_done = retry_request(deferred);
       deferred_bytes_ -= is_done ? deferred.byte_count : 0;
+      if (!is_done && deferred.overdue_at > now) {
+        retry_deferred_at_ = std::min(retry_deferred_at_, deferred.overdue_at);
+      }
       return is_done;
     });
-    for (const DeferredRequest& deferred : deferred_requests_) {
-      if (const MonotonicTime time = find_overdue_time(deferred.request, context_); time > now) {
-        retry_deferred_at_ = std::min(retry_deferred_at_, time);
-      }
-    }
   }
   return deferred_requests_.empty() ? MonotonicTime::max() : retry_deferred_at_;
 }

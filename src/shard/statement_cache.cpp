@@ -8,6 +8,10 @@ namespace {
 /// A compilation cannot be preempted, so the last ones are reserved for more critical statements.
 constexpr std::size_t kMaxCompilingCount = 4;
 constexpr std::ptrdiff_t kMaxCompilingAtOrAboveCriticality = 2;
+/// A new statement is refused only from the first of these positions, and always from the second.
+constexpr std::ptrdiff_t kMinRefusedPosition = 16;
+constexpr std::ptrdiff_t kMaxQueuePosition = 512;
+constexpr int kCompileTimeSampleCount = 16;
 /// These bound the waiting statements, and the compiled ones.
 constexpr std::size_t kMaxStatementCount = 1024;
 constexpr std::size_t kMaxWaitingBytes = std::size_t{8} << 20U;
@@ -23,6 +27,11 @@ const sql::Compiled<program::Program>* StatementCache::find_statement(
   StatementPointer statement;
   if (const auto found = statements_.find(StatementKey(version, text));
       found == statements_.end()) {
+    if (!can_compile_in_time(rank)) {
+      static const sql::Compiled<program::Program> kRefusal =
+          Error{Reason::kOverload, "too many new statements wait for their compilation"};
+      return &kRefusal;
+    }
     statement = std::make_shared<Statement>(Statement{version, std::string(text), catalog});
     statements_.emplace(StatementKey(version, statement->text), statement);
   } else if (found->second->result) {
@@ -43,13 +52,30 @@ const sql::Compiled<program::Program>* StatementCache::find_statement(
   return nullptr;
 }
 
+bool StatementCache::can_compile_in_time(const Rank& rank) const {
+  const auto position = std::distance(waiting_.begin(), waiting_.lower_bound(rank));
+  return position < kMinRefusedPosition ||
+         (position < kMaxQueuePosition &&
+          position * compile_time_ / kMaxCompilingAtOrAboveCriticality <=
+              (std::get<WallTime>(rank) - now_.wall) / 2);
+}
+
+std::shared_ptr<const bool> StatementCache::watch_statement(program::CatalogVersion version,
+                                                            std::string_view text) const {
+  const auto found = statements_.find(StatementKey(version, text));
+  return found != statements_.end()
+             ? std::shared_ptr<const bool>(found->second, &found->second->is_pending)
+             : nullptr;
+}
+
 StatementCache::StatementPointer StatementCache::take_waiting(Rank rank) {
   StatementPointer statement = std::move(waiting_.extract(rank).mapped());
   waiting_bytes_ -= statement->text.size();
   return statement;
 }
 
-void StatementCache::forget_statement(const Statement& statement) {
+void StatementCache::forget_statement(Statement& statement) {
+  statement.is_pending = false;
   statements_.erase(StatementKey(statement.version, statement.text));
 }
 
@@ -74,7 +100,9 @@ void StatementCache::start_compilations() {
         [catalog = std::move(statement->catalog), statement] {
           return sql::compile_statement(*catalog, statement->text);
         },
-        [this, statement](sql::Compiled<program::Program>&& result) {
+        [this, statement, started_at = now_.monotonic](sql::Compiled<program::Program>&& result) {
+          compile_time_ += (now_.monotonic - started_at - compile_time_) / kCompileTimeSampleCount;
+          statement->is_pending = false;
           statement->result = std::move(result);
           finish_compilation(statement);
         },

@@ -19,10 +19,14 @@ class StatementCache {
       : background_(background), now_(now) {}
 
   /// Returns nullptr and queues a compilation if the statement is not cached. The result is valid
-  /// until the next background completion.
+  /// until the next background completion. It is Reason::kOverload if the statements ahead would
+  /// take over half of the time until `deadline`.
   const sql::Compiled<program::Program>* find_statement(const txn::CatalogPointer& catalog,
                                                         std::string_view text,
                                                         Criticality criticality, WallTime deadline);
+  /// Returns a flag that is true until the statement is compiled or dropped, or nullptr.
+  [[nodiscard]] std::shared_ptr<const bool> watch_statement(program::CatalogVersion version,
+                                                            std::string_view text) const;
   [[nodiscard]] std::uint64_t get_completion_count() const { return completion_count_; }
 
  private:
@@ -37,11 +41,13 @@ class StatementCache {
     txn::CatalogPointer catalog;
     Rank rank;
     std::optional<sql::Compiled<program::Program>> result;
+    bool is_pending = true;
   };
   using StatementPointer = std::shared_ptr<Statement>;
 
+  [[nodiscard]] bool can_compile_in_time(const Rank& rank) const;
   StatementPointer take_waiting(Rank rank);
-  void forget_statement(const Statement& statement);
+  void forget_statement(Statement& statement);
   void start_compilations();
   void finish_compilation(const StatementPointer& statement);
 
@@ -55,6 +61,8 @@ class StatementCache {
   /// Oldest first.
   std::deque<StatementPointer> compiled_;
   std::size_t compiled_bytes_ = 0;
+  /// A running mean.
+  Duration compile_time_{};
   std::uint64_t arrival_count_ = 0;
   std::uint64_t completion_count_ = 0;
 };

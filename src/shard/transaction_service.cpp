@@ -1,5 +1,7 @@
 #include "shard/transaction_service.h"
 
+#include <xxhash.h>
+
 #include "program/schema_digest.h"
 #include "shard/background_work.h"
 #include "txn/outdated_block.h"
@@ -220,6 +222,9 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
   transaction.client->is_read_only =
       request.is_read_only ||
       (!transaction.is_interactive() && step->program != nullptr && step->program->is_read_only);
+  // Rule ids have 32 bits. The simulator needs a hash that is the same in every process.
+  transaction.ticket.program =
+      XXH3_64bits(request.text.data(), request.text.size()) | TransactionId::kClientBit;
   if (request.mode == ExecuteMode::kCall && step->program != nullptr) {
     transaction.info.procedure = std::move(request.text);
   }

@@ -1,9 +1,6 @@
 #include "txn/admission.h"
 
 #include <fmt/format.h>
-#include <xxhash.h>
-
-#include <cmath>
 
 #include "txn/coordinator.h"
 
@@ -11,29 +8,22 @@ namespace firmdb::txn {
 
 namespace {
 
-using namespace std::chrono_literals;
-
-/// Work waits for a credit for at most this share of its time, and at most kMaxWaitTime.
-constexpr int kWaitTimeDivisor = 2;
-constexpr Duration kMaxWaitTime = 1s;
 /// A backlog that lasts this long is overload, and not the effect of a burst or a stall.
 constexpr Duration kMaxBacklogAge = 2 * sched::kMaxQueueDelay;
 /// Above this, the CPUs are better spent on the work that a contact cannot serve.
 constexpr double kMaxIndependentShortage = 0.5;
 constexpr int kMaxRefusalsPerPoll = 256;
-constexpr double kFanOutSampleWeight = 0.125;
-/// Longer than the pause between two refusals while a queue drains and fills again.
-constexpr Duration kRefusalHoldTime = 100ms;
+/// Background runs are admitted for a little less than all of the time, so their queue stays short.
+constexpr int kBackgroundTimePercent = 110;
 
+/// All statements of a client are one source, or each distinct text would get a turn.
 sched::SourceId get_source(const Transaction& transaction) {
   if (!transaction.client) {
     return transaction.lineage.root_rule;
   }
-  // Rule ids have 32 bits. The simulator needs a hash that is the same in every process.
-  const std::string& procedure = transaction.info.procedure;
-  return XXH3_64bits_withSeed(procedure.data(), procedure.size(),
-                              static_cast<std::uint64_t>(transaction.client->peer)) |
-         TransactionId::kClientBit;
+  const bool is_call = transaction.client->mode == protocol::ExecuteMode::kCall;
+  return (is_call ? transaction.ticket.program : TransactionId::kClientBit) ^
+         static_cast<std::uint64_t>(transaction.client->peer);
 }
 
 }  // namespace
@@ -50,39 +40,58 @@ bool Admission::has_free_credit(Criticality rank) const {
                                   context_.queue.count_tasks(rank));
 }
 
-bool Admission::can_start(Criticality criticality) const {
+bool Admission::uses_background(sched::ProgramId program) const {
+  return costs_.get_cost(program).get_background_time() > Duration();
+}
+
+MonotonicTime Admission::get_background_start_time(int rank) const {
+  return rank >= 0 ? background_busy_until_[rank] - sched::CreditPool::kLifetime
+                   : MonotonicTime::max();
+}
+
+bool Admission::can_start(Criticality criticality, sched::ProgramId program) const {
   const Criticality rank = get_rank(criticality);
-  return rank > waiters_.get_max_criticality() && has_free_credit(rank);
+  return rank > waiters_.get_max_criticality() && has_free_credit(rank) &&
+         (!uses_background(program) ||
+          (rank > background_waiters_.get_max_criticality() &&
+           get_background_start_time(rank) <= context_.node.now.monotonic));
 }
 
 void Admission::admit_firing(state::Firing firing, Criticality criticality, WallTime deadline) {
-  if (can_start(criticality) || deadline <= context_.node.now.wall) {
+  const sched::ProgramId rule = firing.lineage.root_rule;
+  if (can_start(criticality, rule) || deadline <= context_.node.now.wall) {
     coordinator_.start_admitted_firing(firing, {criticality});
     return;
   }
   deadline -= firing.get_contingency_reserve();
   await_credit({.id = firing.id,
                 .criticality = get_rank(criticality),
-                .source = firing.lineage.root_rule,
+                .source = rule,
                 .work = WaitingFiring{std::move(firing), criticality}},
-               deadline);
+               rule, deadline);
 }
 
-void Admission::await_credit(Waiters::Entry entry, WallTime deadline) {
+void Admission::await_credit(Waiters::Entry entry, sched::ProgramId program, WallTime deadline) {
   const Instant now = context_.node.now;
-  const Duration max_wait = std::min((deadline - now.wall) / kWaitTimeDivisor, kMaxWaitTime);
+  const Duration max_wait = get_max_wait(deadline - now.wall);
   entry.queued_at = now.monotonic;
   entry.expires_at = now.monotonic + max_wait;
+  Waiters& waiters = uses_background(program) ? background_waiters_ : waiters_;
   // More critical work has taken every credit for longer than this one can wait.
-  if (waiters_.get_backlog_age(entry.criticality + 1, now.monotonic) > max_wait) {
+  if (waiters.get_backlog_age(entry.criticality + 1, now.monotonic) > max_wait) {
     refuse_waiter(entry);
-  } else if (const auto displaced = waiters_.add_entry(std::move(entry))) {
+  } else if (const auto displaced = waiters.add_entry(std::move(entry))) {
     refuse_waiter(*displaced);
   }
 }
 
-void Admission::impose_demand(const TransactionId& id, const state::Demand& demand) {
+std::optional<Admission::Waiters::Entry> Admission::take_waiter(const TransactionId& id) {
   std::optional<Waiters::Entry> entry = waiters_.take_entry(id);
+  return entry ? std::move(entry) : background_waiters_.take_entry(id);
+}
+
+void Admission::impose_demand(const TransactionId& id, const state::Demand& demand) {
+  std::optional<Waiters::Entry> entry = take_waiter(id);
   if (!entry) {
     return;
   }
@@ -113,39 +122,28 @@ Transaction& Admission::resume_transaction(const Waiters::Entry& entry) {
 
 void Admission::cancel_wait(Transaction& transaction) {
   if (transaction.stage == Stage::kAwaitingCredit) {
-    resume_transaction(*waiters_.take_entry(transaction.info.id));
+    resume_transaction(*take_waiter(transaction.info.id));
   }
 }
 
 void Admission::refuse_waiter(const Waiters::Entry& entry) {
   if (entry.work) {
     record_refusal(entry.id, entry.work->criticality, {Reason::kOverload});
-    record_rule_refusal(entry.work->criticality);
   } else {
-    shed_transaction(resume_transaction(entry));
+    coordinator_.refuse_transaction(resume_transaction(entry), {Reason::kOverload});
   }
 }
 
-void Admission::shed_transaction(Transaction& transaction) {
-  if (transaction.ticket.is_rule_root) {
-    record_rule_refusal(transaction.get_criticality());
-  }
-  coordinator_.refuse_transaction(transaction, {Reason::kOverload});
-}
-
-void Admission::record_rule_refusal(Criticality criticality) {
-  std::fill_n(refusing_until_.begin(), std::min(criticality, kMaxCriticality) + 1,
-              context_.node.now.monotonic + kRefusalHoldTime);
-}
-
-void Admission::update_policy(std::chrono::nanoseconds work_cost) {
+void Admission::update_policy(const sched::PollBudget& budget) {
   const MonotonicTime now = context_.node.now.monotonic;
   const sched::RunQueue& queue = context_.queue;
   const double shortage = context_.node.network.get_cpu_shortage();
   const sched::AdmissionLevel contact_level = context_.router.get_max_admission_level();
   const Criticality top = queue.get_top_criticality();
-  credits_.update_limits(now, work_cost, shortage);
-  min_rank_ = shortage > kMaxIndependentShortage ? get_rank(std::min(contact_level, top)) : 0;
+  credits_.update_limits(now, {budget.get_work_cost(), budget.get_slack(), shortage});
+  const Criticality shed_rank =
+      get_rank(std::min(contact_level_.update_level(contact_level, now), top));
+  min_rank_ = shortage > kMaxIndependentShortage ? shed_rank : 0;
 
   const Duration max_age = kMaxBacklogAge + (2 * context_.node.recurring_stall_time);
   int backlog_rank = waiters_.get_max_criticality();
@@ -168,22 +166,37 @@ void Admission::update_policy(std::chrono::nanoseconds work_cost) {
        .cpu_shortage = shortage});
 }
 
+Admission::Waiters* Admission::find_ready_waiters() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const int rank = background_waiters_.get_max_criticality();
+  Waiters& waiters =
+      rank >= waiters_.get_max_criticality() && get_background_start_time(rank) <= now
+          ? background_waiters_
+          : waiters_;
+  return waiters.size() > 0 && waiters.get_next_expiry() > now &&
+                 has_free_credit(static_cast<Criticality>(waiters.get_max_criticality()))
+             ? &waiters
+             : nullptr;
+}
+
 MonotonicTime Admission::poll() {
   const MonotonicTime now = context_.node.now.monotonic;
-  for (int count = 0; count < kMaxRefusalsPerPoll && waiters_.get_next_expiry() <= now; ++count) {
-    refuse_waiter(*waiters_.take_expired_entry(now));
+  for (Waiters* waiters : {&waiters_, &background_waiters_}) {
+    for (int count = 0; count < kMaxRefusalsPerPoll && waiters->get_next_expiry() <= now; ++count) {
+      refuse_waiter(*waiters->take_expired_entry(now));
+    }
   }
-  while (waiters_.size() > 0 && waiters_.get_next_expiry() > now &&
-         has_free_credit(static_cast<Criticality>(waiters_.get_max_criticality()))) {
-    const Waiters::Entry entry = waiters_.take_next_entry(now);
+  while (Waiters* waiters = find_ready_waiters()) {
+    const Waiters::Entry entry = waiters->take_next_entry(now);
     if (entry.work) {
       coordinator_.start_admitted_firing(entry.work->firing, {entry.work->criticality});
     } else {
       enqueue_transaction(resume_transaction(entry));
     }
   }
-  return waiters_.size() > 0 ? std::min(waiters_.get_next_expiry(), credits_.get_epoch_end())
-                             : MonotonicTime::max();
+  const MonotonicTime expiry =
+      std::min(waiters_.get_next_expiry(), background_waiters_.get_next_expiry());
+  return expiry != MonotonicTime::max() ? std::min(expiry, credits_.get_epoch_end()) : expiry;
 }
 
 void Admission::submit_transaction(Transaction& transaction, bool needs_credit) {
@@ -199,33 +212,69 @@ void Admission::submit_transaction(Transaction& transaction, bool needs_credit) 
     // A replayed feed causes many of these. Each outcome shares the entry of its reading.
     execution_.set_initial_control_point(transaction);
     coordinator_.refuse_transaction(transaction, {Reason::kDeadlineMissed});
-  } else if (needs_credit && !can_start(transaction.get_criticality())) {
+  } else if (needs_credit &&
+             !can_start(transaction.get_criticality(), transaction.ticket.program)) {
     execution_.set_initial_control_point(transaction);
     transaction.stage = Stage::kAwaitingCredit;
     ++waiting_transaction_count_;
     await_credit({.id = info.id,
                   .criticality = get_rank(transaction.get_criticality()),
                   .source = get_source(transaction)},
-                 info.deadline - transaction.get_contingency_reserve());
+                 transaction.ticket.program, info.deadline - transaction.get_contingency_reserve());
   } else if (!context_.queue.has_capacity(transaction.get_criticality())) {
-    shed_transaction(transaction);
+    coordinator_.refuse_transaction(transaction, {Reason::kOverload});
   } else {
     enqueue_transaction(transaction);
   }
 }
 
-void Admission::record_fan_out(const Transaction& root, std::size_t child_count) {
-  const auto sample = static_cast<double>(child_count);
-  if (child_count > 0 || fan_outs_.contains(root.lineage.root_rule)) {
-    double& mean = fan_outs_.try_emplace(root.lineage.root_rule, sample).first->second;
-    mean += kFanOutSampleWeight * (sample - mean);
+void Admission::end_transaction(Transaction& transaction) {
+  release_credits(transaction);
+  Ticket& ticket = transaction.ticket;
+  if (running_transaction_ == &transaction) {
+    running_transaction_ = nullptr;
+    ticket.cost.work_count += static_cast<float>(context_.node.work_count - first_work_count_);
+  }
+  record_cost(transaction, ticket.is_cost_complete);
+}
+
+void Admission::record_background_run(Transaction& transaction, Duration run_time) {
+  transaction.ticket.cost.background_us += static_cast<float>(run_time.count());
+  // Under overload, the first transactions of a program end only at their deadlines.
+  record_cost(transaction, false);
+}
+
+void Admission::record_cost(const Transaction& transaction, bool is_complete) {
+  // A block's cost depends on its later statements, and is spread over its lifetime.
+  if (transaction.ticket.program != 0 && transaction.timeline.attempt_count > 0 &&
+      !transaction.is_interactive()) {
+    costs_.add_sample(transaction.ticket.program, transaction.ticket.cost, is_complete);
   }
 }
 
-double Admission::get_fan_out(const Transaction& transaction) const {
-  const auto found = transaction.ticket.is_rule_root ? fan_outs_.find(transaction.lineage.root_rule)
-                                                     : fan_outs_.end();
-  return found != fan_outs_.end() ? found->second : 0;
+void Admission::take_credits(Transaction& transaction, const sched::Cost& cost) {
+  const Criticality rank = get_rank(transaction.get_criticality());
+  transaction.ticket.credits = credits_.take_credits(rank, cost.count_credits());
+  if (const Duration run_time = cost.get_background_time(); run_time > Duration()) {
+    for (MonotonicTime& busy_until : std::span(background_busy_until_).first(rank + 1)) {
+      busy_until = std::max(busy_until, context_.node.now.monotonic) +
+                   (run_time * kBackgroundTimePercent / 100);
+    }
+  }
+}
+
+void Admission::run_task(Transaction& transaction) {
+  // The memory outlives the transaction, and is idle while it is free.
+  if (transaction.stage != Stage::kQueued) {
+    return;
+  }
+  running_transaction_ = &transaction;
+  first_work_count_ = context_.node.work_count;
+  execution_.run_transaction(transaction);
+  if (std::exchange(running_transaction_, nullptr) != nullptr) {
+    transaction.ticket.cost.work_count +=
+        static_cast<float>(context_.node.work_count - first_work_count_);
+  }
 }
 
 void Admission::enqueue_transaction(Transaction& transaction) {
@@ -234,21 +283,16 @@ void Admission::enqueue_transaction(Transaction& transaction) {
   if (!transaction.attempt.has_started) {
     execution_.set_initial_control_point(transaction);
   }
-  const auto child_count = static_cast<std::size_t>(std::lround(get_fan_out(transaction)));
-  if (sched::Credits& credits = transaction.ticket.credits; !credits_.is_held(credits)) {
-    // The children load the site only a round trip later, and then wait for no credit.
-    credits = credits_.take_credits(get_rank(transaction.get_criticality()),
-                                    1 + (transaction.is_new_root() ? child_count : 0));
+  const Ticket& ticket = transaction.ticket;
+  const sched::Cost cost = ticket.program != 0 ? costs_.get_cost(ticket.program) : sched::Cost();
+  if (!credits_.is_held(ticket.credits)) {
+    take_credits(transaction, transaction.is_new_root() ? cost : sched::Cost());
   }
   // A rule's children may have earlier deadlines than its own transaction, so that one runs first.
-  context_.queue.push_task(transaction.get_criticality(),
-                           child_count > 0 ? info.event_time : info.deadline,
-                           context_.node.now.monotonic, [this, queued = &transaction] {
-                             // The memory outlives the transaction, and is idle while it is free.
-                             if (queued->stage == Stage::kQueued) {
-                               execution_.run_transaction(*queued);
-                             }
-                           });
+  context_.queue.push_task(
+      transaction.get_criticality(),
+      ticket.is_rule_root && cost.count_children() > 0 ? info.event_time : info.deadline,
+      context_.node.now.monotonic, [this, queued = &transaction] { run_task(*queued); });
 }
 
 bool Admission::try_refuse_overdue_root(Transaction& transaction) {
@@ -260,7 +304,7 @@ bool Admission::try_refuse_overdue_root(Transaction& transaction) {
       transaction.timeline.control_point <= Duration()) {
     return false;
   }
-  shed_transaction(transaction);
+  coordinator_.refuse_transaction(transaction, {Reason::kOverload});
   return true;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sched/load_controller.h"
+#include "sched/poll_budget.h"
 #include "sched/wait_queue.h"
 #include "txn/transaction.h"
 
@@ -13,6 +14,8 @@ class Execution;
 
 class Admission {
  public:
+  static constexpr Duration kMaxWaitTime = std::chrono::seconds(1);
+
   /// `coordinator` and `execution` are not used during construction.
   Admission(site::LeaderContext& context, Coordinator& coordinator, Execution& execution)
       : context_(context), coordinator_(coordinator), execution_(execution) {}
@@ -34,8 +37,9 @@ class Admission {
   void release_credits(Transaction& transaction) {
     credits_.release_credits(transaction.ticket.credits);
   }
-  /// The next firings of the rule of `root` reserve credits for as many children.
-  void record_fan_out(const Transaction& root, std::size_t child_count);
+  /// Releases the credits of `transaction`, and records its cost for its program's next one.
+  void end_transaction(Transaction& transaction);
+  void record_background_run(Transaction& transaction, Duration run_time);
   /// Returns false after refusing a transaction that `shard` cannot serve now.
   bool check_shard(Transaction& transaction, ShardId shard, bool is_sheddable);
   /// Refuses a new root that load has kept from its first run until its control point.
@@ -44,20 +48,21 @@ class Admission {
   /// Logs and counts the refusal of the rule's firing `id`, which has not started.
   void record_refusal(const TransactionId& id, Criticality criticality, Error error);
 
-  /// Whether a rule's firing or probe of `criticality` or above was refused for overload just now.
-  [[nodiscard]] bool is_refusing_rules(Criticality criticality) const {
-    return context_.node.now.monotonic < refusing_until_[criticality];
+  /// How long work with `time_left` waits for a credit.
+  static Duration get_max_wait(Duration time_left) { return std::min(time_left / 2, kMaxWaitTime); }
+  /// What a new transaction of `program` takes.
+  [[nodiscard]] std::size_t count_credits(sched::ProgramId program) const {
+    return costs_.get_cost(program).count_credits();
   }
 
-  /// Sets NodeContext::policy and the number of credits. `work_cost` is
-  /// sched::PollBudget::get_work_cost().
-  void update_policy(std::chrono::nanoseconds work_cost);
+  /// Sets NodeContext::policy and the number of credits.
+  void update_policy(const sched::PollBudget& budget);
   /// Starts or refuses waiting work. Returns when to call it again.
   MonotonicTime poll();
   [[nodiscard]] std::size_t count_waiting_firings() const {
-    return waiters_.size() - waiting_transaction_count_;
+    return waiters_.size() + background_waiters_.size() - waiting_transaction_count_;
   }
-  [[nodiscard]] std::size_t get_credit_limit() const { return credits_.get_limit(); }
+  [[nodiscard]] const sched::CreditPool& get_credits() const { return credits_; }
 
  private:
   struct WaitingFiring {
@@ -70,28 +75,41 @@ class Admission {
   /// A scheduling policy that ignores criticalities has one rank.
   [[nodiscard]] Criticality get_rank(Criticality criticality) const;
   [[nodiscard]] bool has_free_credit(Criticality rank) const;
-  [[nodiscard]] bool can_start(Criticality criticality) const;
-  [[nodiscard]] double get_fan_out(const Transaction& transaction) const;
+  [[nodiscard]] bool uses_background(sched::ProgramId program) const;
+  [[nodiscard]] bool can_start(Criticality criticality, sched::ProgramId program) const;
+  /// When the background threads have time for another transaction of `rank`.
+  [[nodiscard]] MonotonicTime get_background_start_time(int rank) const;
+  /// Returns the queue whose next entry can start, or nullptr.
+  Waiters* find_ready_waiters();
+  std::optional<Waiters::Entry> take_waiter(const TransactionId& id);
+  void take_credits(Transaction& transaction, const sched::Cost& cost);
+  void record_cost(const Transaction& transaction, bool is_complete);
+  void run_task(Transaction& transaction);
   /// Fills the times of `entry`. `deadline` excludes a contingency's reserve.
-  void await_credit(Waiters::Entry entry, WallTime deadline);
-  /// Returns the transaction of an entry that has left `waiters_`, and makes it idle.
+  void await_credit(Waiters::Entry entry, sched::ProgramId program, WallTime deadline);
+  /// Returns the transaction of an entry that has left its queue, and makes it idle.
   Transaction& resume_transaction(const Waiters::Entry& entry);
   void refuse_waiter(const Waiters::Entry& entry);
-  void shed_transaction(Transaction& transaction);
-  void record_rule_refusal(Criticality criticality);
 
   site::LeaderContext& context_;
   Coordinator& coordinator_;
   Execution& execution_;
   sched::CreditPool credits_;
   sched::LoadController controller_;
+  sched::CostTable costs_;
   Waiters waiters_;
+  /// Those whose programs need a background thread too, which must not delay the others.
+  Waiters background_waiters_;
+  /// By rank: when the background runs of the admitted transactions at or above it will be done.
+  std::array<MonotonicTime, kMaxCriticality + 1> background_busy_until_{};
+  /// The transaction whose task runs, and NodeContext::work_count at the start of that.
+  Transaction* running_transaction_ = nullptr;
+  std::uint64_t first_work_count_ = 0;
   std::size_t waiting_transaction_count_ = 0;
   /// Less critical work gets no credit.
   Criticality min_rank_ = 0;
-  /// By rule id: the running mean of its firings' children, if one has had any.
-  absl::flat_hash_map<std::uint32_t, double> fan_outs_;
-  std::array<MonotonicTime, kMaxCriticality + 1> refusing_until_{};
+  /// Outlasts the gaps in a contact's backlog, in which every class would fill the shared CPUs.
+  sched::PeakLevel contact_level_{std::chrono::milliseconds(100)};
 };
 
 }  // namespace firmdb::txn

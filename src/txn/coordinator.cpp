@@ -75,6 +75,7 @@ Transaction& Coordinator::add_client_transaction(const TransactionId& id, Critic
 Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInfo&& info) {
   Transaction& transaction = add_transaction(std::move(info));
   transaction.lineage = firing.lineage;
+  transaction.ticket.program = transaction.ticket.is_rule_root ? firing.lineage.root_rule : 0;
   rebase_transaction(transaction);
   if (firing.episode) {
     if (!recent_link_ || *recent_link_ != *firing.episode) {
@@ -328,7 +329,7 @@ void Coordinator::on_outcome_logged(const TransactionId& id, const state::Verdic
 }
 
 void Coordinator::discard_transaction(Transaction& transaction) {
-  admission_.release_credits(transaction);
+  admission_.end_transaction(transaction);
   transactions_.erase(transaction);
 }
 

@@ -174,6 +174,7 @@ void Execution::read_for_background_run(BackgroundRun& run, ReadSet::Entry& entr
 // Invariant: an attempt leaves kRunningInBackground only here or by ending.
 void Execution::finish_background_run(BackgroundRun& run, int criticality) {
   if (Transaction* transaction = find_attempt(run.attempt)) {
+    admission_.record_background_run(*transaction, context_.node.now.monotonic - run.created_at);
     Run& attempt = *transaction->attempt.run;
     attempt.reads = std::move(run.reads);
     attempt.paged_scans = std::move(run.paged_scans);

@@ -176,9 +176,9 @@ void Execution::commit_effects(Transaction& transaction) {
   if (!transaction.lineage.is_shadow()) [[likely]] {
     raise_criticality(effects, attempt.header.criticality);
   }
-  if (transaction.ticket.is_rule_root && !transaction.probe) {
-    admission_.record_fan_out(transaction, effects.triggers.size());
-  }
+  transaction.ticket.is_cost_complete = true;
+  transaction.ticket.cost.child_count =
+      transaction.probe ? 0 : static_cast<float>(effects.triggers.size());
   const program::ShardMap map{transaction.catalog.get(), context_.node.shard_counts};
   if (!effects.triggers.empty()) {
     WrittenRows& rows = attempt.run->written_rows;

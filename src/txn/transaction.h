@@ -1,6 +1,7 @@
 // The state that a home leader keeps in memory for a transaction without a recorded outcome.
 #pragma once
 
+#include "sched/cost_table.h"
 #include "sched/credit_pool.h"
 #include "txn/catalog_cache.h"
 #include "txn/read_set.h"
@@ -192,7 +193,13 @@ struct Ticket {
   /// Its own, without any demand.
   Criticality criticality = 0;
   bool is_rule_root = false;
+  /// Its program has run to its end.
+  bool is_cost_complete = false;
   sched::Credits credits;
+  /// 0 unless it is a root.
+  sched::ProgramId program = 0;
+  /// So far.
+  sched::Cost cost;
 };
 
 struct Transaction {

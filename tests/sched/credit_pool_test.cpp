@@ -8,10 +8,11 @@ namespace {
 using namespace std::chrono_literals;
 
 struct CreditPoolTest : testing::Test {
-  CreditPoolTest() { pool.update_limits(MonotonicTime(1s), 4us, 0); }
+  CreditPoolTest() { pool.update_limits(MonotonicTime(1s), {4us}); }
 
-  std::size_t compute_limit(std::chrono::nanoseconds work_cost, double cpu_shortage) {
-    pool.update_limits(MonotonicTime(1s), work_cost, cpu_shortage);
+  std::size_t compute_limit(std::chrono::nanoseconds work_cost, double cpu_shortage,
+                            double slack = 0) {
+    pool.update_limits(MonotonicTime(1s), {work_cost, slack, cpu_shortage});
     return pool.get_limit();
   }
 
@@ -23,6 +24,11 @@ TEST_F(CreditPoolTest, LimitFollowsTheCostAndTheCpuShortageDownToAFloor) {
   EXPECT_EQ(compute_limit(8us, 0), limit / 2);
   EXPECT_LT(compute_limit(4us, 1), limit);
   EXPECT_GT(compute_limit(1s, 1), 0);
+}
+
+TEST_F(CreditPoolTest, SlackAddsCreditsOnlyWithoutACpuShortage) {
+  EXPECT_EQ(compute_limit(4us, 0, 1), 2 * compute_limit(4us, 0));
+  EXPECT_EQ(compute_limit(4us, 1, 1), compute_limit(4us, 1));
 }
 
 TEST_F(CreditPoolTest, LessCriticalWorkTakesNoCreditFromMoreCriticalWork) {
@@ -41,9 +47,9 @@ TEST_F(CreditPoolTest, ReadyTasksHoldCredits) {
 
 TEST_F(CreditPoolTest, CreditsOfAWaitingTransactionReturnOnce) {
   Credits credits = pool.take_credits(5, 7);
-  pool.update_limits(MonotonicTime(1s + 27ms), 4us, 0);
+  pool.update_limits(MonotonicTime(1s + 27ms), {4us});
   EXPECT_EQ(pool.count_held_credits(0), 7);
-  pool.update_limits(MonotonicTime(1s + 32ms), 4us, 0);
+  pool.update_limits(MonotonicTime(1s + 32ms), {4us});
   EXPECT_EQ(pool.count_held_credits(0), 0);
   pool.take_credits(5, 3);
   pool.release_credits(credits);

@@ -40,6 +40,7 @@ TEST_F(PollBudgetTest, MeasuresTheCostWhileSaturatedAndForgetsItWhileIdle) {
   const auto initial_cost = budget.get_work_cost();
   run_polls(200, 50us);
   EXPECT_NEAR(budget.get_work_cost() / 1.0us, 50, 20);
+  EXPECT_LT(budget.get_slack(), 0.1);
   run_polls(100, 10ms, false);
   EXPECT_NEAR(budget.get_work_cost() / 1.0us, initial_cost / 1.0us, 0.1);
 }
