@@ -434,7 +434,7 @@ class Core final : public ClientCore {
         streams_.handle_batch(shard, session, message);
       } else if constexpr (std::is_same_v<Message, protocol::PublishReply>) {
         if (get_site(shard) == context_.get_options().home_site) {
-          context_.observe_timestamp(message.clock);
+          context_.observe_home_timestamp(message.clock);
         }
         requests_.handle_reply(shard, message.request_id, reply);
       } else if constexpr (std::is_same_v<Message, protocol::LeaderInfo>) {

@@ -82,7 +82,20 @@ class Context {
     min_timestamp_ = std::max(min_timestamp_, timestamp);
   }
   [[nodiscard]] Timestamp get_min_timestamp() const { return min_timestamp_; }
-  void reset_min_timestamp() { min_timestamp_ = {}; }
+  /// The same for a commit or a sample at the home site.
+  void observe_home_timestamp(Timestamp timestamp) {
+    observe_timestamp(timestamp);
+    if (get_shard_count(options_.home_site) > 1) {
+      min_home_timestamp_ = std::max(min_home_timestamp_.value_or(timestamp), timestamp);
+    }
+  }
+  [[nodiscard]] std::optional<Timestamp> get_min_home_timestamp() const {
+    return min_home_timestamp_;
+  }
+  void reset_min_timestamp() {
+    min_timestamp_ = {};
+    min_home_timestamp_.reset();
+  }
 
  private:
   struct SessionEntry {
@@ -102,6 +115,7 @@ class Context {
   /// The sessions that send Hellos: those of the home site and the recently used ones.
   std::map<ShardId, SessionEntry*> active_sessions_;
   Timestamp min_timestamp_{};
+  std::optional<Timestamp> min_home_timestamp_;
   std::size_t outstanding_count_ = 0;
   bool is_closed_ = false;
   bool has_new_outage_ = false;

@@ -145,7 +145,8 @@ void TransactionTable::start_step(Entry& entry, ExecuteMode mode, std::string te
                                   .text = std::move(text),
                                   .arguments = std::move(arguments),
                                   .is_read_only = entry.ticket.is_read_only,
-                                  .schema_digest = entry.ticket.schema_digest};
+                                  .schema_digest = entry.ticket.schema_digest,
+                                  .min_home_timestamp = context_.get_min_home_timestamp()};
   entry.mode = mode;
   if (mode == ExecuteMode::kRollback) {
     entry.statements.disable_replay();
@@ -241,7 +242,7 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
     return;
   }
   if (answer.decision.status == Status::kCommitted) {
-    context_.observe_timestamp(answer.decision.timestamp);
+    context_.observe_home_timestamp(answer.decision.timestamp);
   }
   if (answer.decision.error.reason == Reason::kOverload &&
       answer.decision.timeline.attempt_count == 0) {

@@ -185,6 +185,9 @@ struct Execute {
   bool is_read_only = false;
   /// 0, or the program::compute_schema_digest() of the catalog that step 0 requires.
   std::uint64_t schema_digest = 0;
+  /// At a site with several shards: the part of `min_timestamp` that the site itself has answered
+  /// with. A shard that cannot accept it yet waits until a sibling's heartbeat has confirmed it.
+  std::optional<Timestamp> min_home_timestamp;
 };
 
 struct StatementReply {

@@ -31,8 +31,14 @@ program::CatalogVersion get_min_catalog_version(const protocol::Request& request
       request);
 }
 
-/// From then on `request` is refused with any catalog, and its answer must not wait for a newer
-/// one.
+/// Invariant (P3): a client's transaction follows its commits at the other shards of this site.
+bool try_follow_siblings(const protocol::Request& request, site::LogWriter& log) {
+  const auto* execute = std::get_if<protocol::Execute>(&request);
+  return execute == nullptr || !execute->min_home_timestamp ||
+         log.observe_client_timestamp(*execute->min_home_timestamp);
+}
+
+/// From then on `request` is refused, and its answer must not wait for a newer catalog or clock.
 MonotonicTime find_overdue_time(const protocol::Request& request,
                                 const site::LeaderContext& context) {
   const auto* execute = std::get_if<protocol::Execute>(&request);
@@ -79,7 +85,8 @@ void Leader::adopt_compiled_catalog() {
 }
 
 Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Request& request) {
-  if (!catalog_ || (catalog_->source.version < get_min_catalog_version(request) &&
+  if (!catalog_ || ((catalog_->source.version < get_min_catalog_version(request) ||
+                     !try_follow_siblings(request, context_.log)) &&
                     context_.node.now.monotonic < find_overdue_time(request, context_))) {
     return Handling::kDeferred;
   }

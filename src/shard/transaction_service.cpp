@@ -209,6 +209,12 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
                            "an earlier copy of the request had no effect, and the site no longer "
                            "has its answer"}};
   }
+  if (request.min_home_timestamp &&
+      !context_.log.observe_client_timestamp(*request.min_home_timestamp)) {
+    step = {.error = Error{Reason::kSiteUnreachable,
+                           "this shard has not heard in time from the one with the client's last "
+                           "commit, whose clock is ahead"}};
+  }
   context_.log.observe_client_timestamp(request.min_timestamp);
   txn::Transaction& transaction =
       inherited != nullptr ? *inherited

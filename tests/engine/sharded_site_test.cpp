@@ -182,6 +182,27 @@ TEST_F(ShardedSiteTest, ClientReadsItsOwnSampleAtAShardWhoseClockIsBehind) {
   }
 }
 
+TEST_F(ShardedSiteTest, ClientReadsItsOwnCommitAtAShardThatHasNotHeardOfAClockStep) {
+  // Shards 0 and 2 see the step of site 3, but shard 1 does not.
+  const auto is_cut = [](const Host& sender, const Host& receiver) {
+    const ShardId shard = make_shard_id(kHub, 1);
+    return sender.node && receiver.node && receiver.node->get_shard() == shard &&
+           sender.node->get_shard() != shard;
+  };
+  const Links::FaultId cut = cluster.get_world().links.add_fault({is_cut});
+  faults.step_clocks(cluster.list_nodes_at(3), 1s, 10s);
+  run_for(100ms);
+  clients[kHub] = &connect_client(kHub, "admin");
+  query_rows(3, "CALL trip(3, 0)");
+  run_for(30ms);
+  ASSERT_THAT(run_at_shard(2, "CALL trip(1, 2)"), is_committed());
+  const Submission query = submit_sql(
+      kHub, "SELECT trip_count FROM breaker WHERE site = 1 AND id = 2", {.home_shard = 1});
+  run_for(5ms);
+  cluster.get_world().links.remove_fault(cut);
+  EXPECT_THAT(wait_for_answer(query).result.rows, ElementsAre(Row{1}));
+}
+
 TEST_F(ShardedSiteTest, OneSilentShardMakesAQuerySkipItsWholeSite) {
   const std::string query = "SELECT count(*) FROM breaker WHERE is_reachable(site)";
   for (const Duration delay : {0ms, 300ms}) {
@@ -281,11 +302,11 @@ TEST_F(ShardedSiteTest, DefinitionsReachAShardThatWasDown) {
   }
 }
 
-TEST_F(ShardedSiteTest, SiblingsDoNotOutvoteTheNeighborsClocks) {
+TEST_F(ShardedSiteTest, IslandedSiteTakesNoSiblingAsAWitnessOfItsClock) {
   constexpr Duration kLag = 2 * kValidity;
-  faults.isolate_sites({0}, Direction::kBoth, 20s);
+  faults.isolate_sites({kHub}, Direction::kBoth, 20s);
   faults.step_clocks(cluster.list_nodes_at(kHub), -kLag, 20s);
-  run_for(3s);
+  run_for(kLag);
   const std::vector<Row> rows{{1, 2, 1, cluster.get_time() - kLag}};
   EXPECT_EQ(clients[kHub]
                 ->run_request<PublishResult>(&ClientCore::publish_readings, "line", rows)

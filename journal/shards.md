@@ -1,0 +1,66 @@
+# A site with several shards, inside the engine
+
+## Problem
+
+One thread ran a site. hub.toml, where one site starts all actions, failed below 20,000 actions/s while 19 cores idled. The protocols between leaders already
+named shards ([shard-id.md](shard-id.md)). What remained was to choose each row's shard, and to keep everything that users know of a site. [shard-clients.md](shard-clients.md) has the client's side.
+
+## The map
+
+| Option | Verdict |
+|---|---|
+| A hash of the whole key | A sensor and its plan rows part, and every range scan needs all shards. |
+| One range for each shard, stored in the catalog | A storm on neighboring ids hits one shard. The bounds need a version, and an operator. |
+| `v mod n` | Ids in steps of 10 use two of four shards. |
+| `floor(v / size) mod n`, with 16 as the default size | Chosen for integers. A storm on 128 neighbors reaches 8 shards, and a short range reads one or two. |
+| A hash of the first key column | Chosen for the other types, which have no natural step. |
+
+The design had a map version in each message. It is not needed: the shard count of a site and the shard column of a table are both fixed, table ids are never reused, and peers with
+another count are ignored. So the owner is a pure function, and only a publish, whose shard the client chooses, is checked. Moving ranges will need the version.
+
+## Reads and writes
+
+| Where a range over several shards is split | Verdict |
+|---|---|
+| In the plan, as for several sites | The compiler drops a sort that the key order satisfies, and `LIMIT` stops at the first range with enough rows. Both would be wrong. |
+| Around the read source | It would copy encoded rows, and lookup windows would span shards. |
+| In `RowStore`, on decoded rows | Chosen. The merged rows are cut at the lowest truncation key and at the row limit, so they are what one shard could have returned. |
+
+No operator above it changed. The 32 statements of the paged-scan test give equal results with 1 to 16 shards. The cost: rows beyond the lowest truncation key are read again. That is little
+if the shards' keys interleave, and up to `n` times the data if a page fits in one range of the shard column.
+
+Writes and guards get their shard in the last step before encoding. Carrying it in `Write` and `GuardTerm` would have saved a table lookup, but each new place that builds one could
+forget it, and would then write to the first shard without an error.
+
+## What stays the site's
+
+| | Choice | Alternative |
+|---|---|---|
+| Commits of an islanded site | No witnesses if all participants are at home's site | Siblings as witnesses would free the rows when one shard loses its majority. They share its machines, so that is rare, and each local trip would take a further log write. |
+| Timer rules, hold-offs | The first shard | Hashing a hold-off's name spreads them, but away from the unsplit table that the action usually writes. |
+| A child with another `site` | A shard that the parent writes there, else by the source's site and index | Always the first shard would make it the home of all remote work. Children's keys are kept at the sensor's shard, so the choice need not be stable. |
+| `is_reachable` | Skips the whole site | Skipping one shard would return part of a site that is reported as skipped. |
+| Clock witnesses | One for each other site | Three shards of one neighbor outvoted a correct site, and siblings confirmed each other's wrong step. |
+| Arming | A disarming wins a tie | Two shards can commit opposite changes with the same time and site, which would never have converged. |
+| Memory limit, retention | For each shard, with unchanged defaults | A shard's rate is what a site's was, so the defaults last as long. |
+
+Children are predicted only from rows at the check's own shard. Predicting from a sibling's rows needs a read round of its own for the guessed branch, so DDL warns instead.
+
+## What the simulator found
+
+The seeds draw 1 to 4 shards for each site and a range size for each table, and 60% of the node faults hit a whole machine. Availability is judged for each shard, so a sibling's failure excuses
+no late answer. Two guarantees had rested on one clock for each site. **Wrong guess:** that the session timestamp already covered both.
+
+| Failure | Seeds | Cause | Fix |
+|---|---|---|---|
+| A client missed its own acknowledged sample | 4 of 1,500 | Its next transaction ran at a shard whose clock was behind. Only the heartbeats of the simulated clients' subscriptions made that rare. | The reply to a publish has the shard's clock. |
+| A transaction preceded its client's earlier commit | 2 of 1,200 | A shard ignores a client's timestamp that is over 200 ms ahead. After a clock step, a sibling can have such a timestamp first. | The request names the latest timestamp from its home site, and waits until the shard can accept that. |
+
+Between different clients of a site with several shards, real-time order holds within the clock error, as between sites. Two designs for the exact order were not built:
+
+| Design | Why not |
+|---|---|
+| Restart a read that skips a newer version at a sibling | Incomplete: a participant does not know the commit timestamp when the writer's client is answered. |
+| Ask all siblings for their clocks before each snapshot | Each reading call would wait for the slowest shard, or for a failover of one that it does not need. |
+
+A handoff at the first contact with a shard can be reported as unknown without a fault, as with one shard. There are more such pairs now.
