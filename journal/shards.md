@@ -26,7 +26,7 @@ another count are ignored. So the owner is a pure function, and only a publish, 
 | Around the read source | It would copy encoded rows, and lookup windows would span shards. |
 | In `RowStore`, on decoded rows | Chosen. The merged rows are cut at the lowest truncation key and at the row limit, so they are what one shard could have returned. |
 
-No operator above it changed. The 32 statements of the paged-scan test give equal results with 1 to 16 shards. The cost: rows beyond the lowest truncation key are read again. That is little
+No operator above it changed. The 30 statements of the paged-scan test give equal results with 1 to 16 shards. The cost: rows beyond the lowest truncation key are read again. That is little
 if the shards' keys interleave, and up to `n` times the data if a page fits in one range of the shard column.
 
 Writes and guards get their shard in the last step before encoding. Carrying it in `Write` and `GuardTerm` would have saved a table lookup, but each new place that builds one could
@@ -62,5 +62,8 @@ Between different clients of a site with several shards, real-time order holds w
 |---|---|
 | Restart a read that skips a newer version at a sibling | Incomplete: a participant does not know the commit timestamp when the writer's client is answered. |
 | Ask all siblings for their clocks before each snapshot | Each reading call would wait for the slowest shard, or for a failover of one that it does not need. |
+
+A test on real processes added a shard to a stopped site. The first shard refused its directory, but the new one served an empty table and acknowledged writes. A shard that has never
+served now waits for an answer from the first one.
 
 A handoff at the first contact with a shard can be reported as unknown without a fault, as with one shard. There are more such pairs now.

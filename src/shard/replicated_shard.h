@@ -53,10 +53,14 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     bool has_unverified_files = false;
     /// The branch on which the site will serve, if `has_unverified_files`.
     replication::BranchId new_branch = 0;
+    /// This shard has never served, and its site's first shard has sent no echo.
+    bool awaits_first_shard = false;
 
     [[nodiscard]] bool is_waiting(MonotonicTime now) const {
-      return !awaited_shards.empty() && now < echo_deadline;
+      return awaits_first_shard || (!awaited_shards.empty() && now < echo_deadline);
     }
+    /// Says why `shard` waits without a timeout, if it does.
+    void append_warnings(ShardId shard, std::vector<std::string>& warnings) const;
   };
 
   void apply_entry(ByteView entry) override;

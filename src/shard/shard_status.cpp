@@ -61,6 +61,23 @@ NodeStatus::Membership describe_membership(const replication::ReplicaStatus& rep
 
 }  // namespace
 
+void ReplicatedShard::Takeover::append_warnings(ShardId shard,
+                                                std::vector<std::string>& warnings) const {
+  if (echo_deadline == MonotonicTime::max()) {
+    warnings.push_back(fmt::format(
+        "most replicas of site {} have new or copied files, so it does not serve until these sites "
+        "confirm that no commit is missing: {}; see \"A site on older copies\" in "
+        "docs/operations.md",
+        shard, fmt::join(awaited_shards, ", ")));
+  }
+  if (awaits_first_shard) {
+    warnings.push_back(
+        fmt::format("shard {} is new, and does not serve until the first shard of its site runs "
+                    "with the same shard count; a started site cannot gain shards",
+                    shard));
+  }
+}
+
 protocol::StatusReply ReplicatedShard::get_status() const {
   replication::ReplicaStatus replica = replica_.get_status();
   // An elected replica may replay its log for seconds before it serves.
@@ -80,12 +97,8 @@ protocol::StatusReply ReplicatedShard::get_status() const {
         rollback->reporter == node_.id.get_shard() ? "a client"
                                                    : fmt::format("site {}", rollback->reporter)));
   }
-  if (takeover_ && takeover_->echo_deadline == MonotonicTime::max()) {
-    status.warnings.push_back(fmt::format(
-        "most replicas of site {} have new or copied files, so it does not serve until these sites "
-        "confirm that no commit is missing: {}; see \"A site on older copies\" in "
-        "docs/operations.md",
-        node_.id.get_shard(), fmt::join(takeover_->awaited_shards, ", ")));
+  if (takeover_) {
+    takeover_->append_warnings(node_.id.get_shard(), status.warnings);
   }
   if (const std::vector<ShardId> shards = link_checker_.list_silent_neighbors();
       !leader_ && !shards.empty()) {

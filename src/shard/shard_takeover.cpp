@@ -97,6 +97,9 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
       takeover_->echo_deadline = MonotonicTime::max();
     }
   }
+  // Invariant: a shard that is added to a started site, whose rows it lacks, never serves. The
+  // first shard answers only a sender with the shard count of its own files.
+  takeover_->awaits_first_shard = node_.id.shard_index > 0 && state_->history.branch.id == 0;
   advance_takeover();
 }
 
@@ -132,6 +135,9 @@ MonotonicTime ReplicatedShard::advance_takeover() {
     takeover_->next_request_at = now + kEchoRequestInterval;
     for (const ShardId shard : takeover_->awaited_shards) {
       router_.send_echo(shard, site::HeartbeatKind::kEchoRequest);
+    }
+    if (takeover_->awaits_first_shard) {
+      router_.send_echo(get_first_shard(node_.id.site), site::HeartbeatKind::kEchoRequest);
     }
   }
   return takeover_->next_request_at;
@@ -279,6 +285,7 @@ void ReplicatedShard::handle_echo(ShardId shard, const site::Heartbeat& heartbea
     record_acceptance();
   } else {
     std::erase(takeover_->awaited_shards, shard);
+    takeover_->awaits_first_shard &= shard != get_first_shard(node_.id.site);
   }
 }
 

@@ -323,5 +323,31 @@ TEST_F(ShardedSiteTest, ShardsOfOneNeighborAreOneWitnessOfAClock) {
   EXPECT_EQ(publish_line(0, 1, 3).accepted_count, 1);
 }
 
+// The first shard refuses to start if its site has gained a shard, and has that one's rows.
+TEST(NewShardTest, ServesNothingUntilTheFirstShardHasStarted) {
+  Cluster cluster({.site_count = 2, .shard_counts = {1, 2}});
+  FaultInjector faults(cluster);
+  faults.kill_nodes(cluster.list_replicas(1), 3s);
+  ClientProcess& client = cluster.add_client(0);
+  client.start_request<Result<DefinitionResult>>(&ClientCore::apply_definitions, R"(
+      CREATE TABLE t (site integer, id integer, PRIMARY KEY (site, id))
+        WITH (site_column = site, shard_column = id, shard_range_size = 1))");
+  const auto insert_row = [&] {
+    return client
+        .run_request<TransactionResult>(&ClientCore::execute_sql, client.create_ticket({500ms}),
+                                        "INSERT INTO t VALUES (1, 1)", Row{})
+        .decision;
+  };
+  cluster.get_scheduler().run_for(2s);
+  EXPECT_EQ(insert_row().error.reason, Reason::kSiteUnreachable);
+  std::vector<std::string> warnings;
+  for (Node* node : cluster.list_replicas(1, 1)) {
+    std::ranges::copy(node->get_shard().get_status().warnings, std::back_inserter(warnings));
+  }
+  EXPECT_THAT(warnings, testing::Contains(testing::HasSubstr("shard 1-1 is new")));
+  cluster.get_scheduler().run_for(2s);
+  EXPECT_THAT(insert_row(), is_committed());
+}
+
 }  // namespace
 }  // namespace firmdb::sim
