@@ -80,6 +80,22 @@ writes a second and the plain storm still has 100%. Each row adds to the ones ab
   decided, so the row stops for a commit's time, and the transactions that wait hold intents on other
   busy rows. The lowest class is then shed.
 
+### CPU time
+
+`measure_cost.py --kinds action --action-rates 10000,50000` on the storm, for one more action, over
+leaders and followers. The machine had twice as many runnable threads as cores, so only the ratios
+mean anything, to about 5%. All classes were on time.
+
+| Variant | CPU time, against none | Allocations |
+|---|---|---|
+| None | 1 | 35.9 |
+| `update-rule` | 1.00 | 36.1 |
+| `threshold-rule` | 0.98 | 37.8 |
+| `select-case` | 0.96 | 40.4 |
+
+Two ideas were therefore not built: merging the overflow guards of one cell, and templates for the
+other side of a threshold.
+
 ## Checks
 
 - `tests/sql/speculative_differential_test.cpp` runs random procedures and rules with stale
@@ -87,6 +103,9 @@ writes a second and the plain storm still has 100%. Each row adds to the ones ab
   difference, overflow in a value that is used only to raise ([symbolic-execution.md](symbolic-execution.md)),
   which it now avoids. On 31 seeds no result differs. In one of them a template has a guard that the
   interpreter omits, because an argument happened to make two comparisons each other's negation.
+- A condition over two sites was mispredicted six times in a row, and no check noticed, because each
+  result was right. Only the site with the negative share returned its cells, and a guard with an
+  unknown cell "may hold". Every site of such a guard now returns them.
 - The simulator's variant `speculative_guards` keeps balances around their thresholds under faults.
 
 ## EXPLAIN

@@ -638,7 +638,9 @@ bool ReadService::bound_shares(const std::shared_ptr<PendingValidation>& pending
     if (const auto bounds =
             narrow_interval(share.guard_index, guards_.evaluate_share(*attempt, share))) {
       reply.shares.push_back(*bounds);
-      if (share.is_speculative() && bounds->low < 0 && reply.cells.empty()) {
+      // Another site's share can fail the guard, whose next prediction then needs these cells too.
+      if (share.is_speculative() && reply.cells.empty() &&
+          (bounds->low < 0 || share.kind == program::ShareKind::kSpeculativePartial)) {
         reply.cells = list_speculated_cells(*attempt);
       }
     }

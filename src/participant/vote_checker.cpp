@@ -22,7 +22,8 @@ void limit_crossing_wait(const PreparedAttempt& attempt,
       })) {
     return;
   }
-  check = {.reservation = LockMode::kExclusive};
+  check.reservation = LockMode::kExclusive;
+  check.blockers.clear();
   for (const PreparedAttempt* holder : holders) {
     if (holder == holders.back() ||
         attempt.vote->voted_at - holder->vote->voted_at > kUsualDecisionTime) {

@@ -67,6 +67,19 @@ TEST_F(SpeculativeGuardTest, GuardInTheRightBranchIsTheError) {
   EXPECT_THAT(run_sql(0, "CALL top_up(1)"), is_aborted(Reason::kConstraintViolation));
 }
 
+// Only the share of site 2 is negative, but the next prediction needs the cells of both sites.
+TEST_F(SpeculativeGuardTest, ConditionOnTwoSitesIsMispredictedOnce) {
+  ASSERT_THAT(run_sql(0, "CALL shed(3, 2, 10)"), is_committed());
+  EXPECT_THAT(run_sql(0, R"(DO $$ DECLARE a bigint; b bigint; BEGIN
+      SELECT load_kw INTO a FROM feeder WHERE site = 2 AND id = 2;
+      SELECT load_kw INTO b FROM feeder WHERE site = 3 AND id = 2;
+      UPDATE feeder SET load_kw = CASE WHEN a > b THEN 70 ELSE 80 END WHERE site = 1 AND id = 2;
+      END $$)"),
+              is_committed());
+  EXPECT_EQ(get_load(1, 2), 70);
+  EXPECT_EQ(get_counter("mispredictions"), 1);
+}
+
 TEST_F(SpeculativeGuardTest, MissingRowNeitherFiresNorFails) {
   EXPECT_THAT(run_sql(0, "CALL shed(3, 77, 60)"), is_committed());
   run_for(100ms);
