@@ -78,7 +78,7 @@ TEST_F(CommandTest, ChecksTheHistoryOfEachVariantOnOneCluster) {
   arguments.overrides.emplace_back("phases.2.class_weights=[0, 0, 0, 1]");
   // Each run also has to drop the objects of the one before it.
   for (const std::vector<std::string>& variants :
-       {std::vector<std::string>{"update-rule", "text-keys"},
+       {std::vector<std::string>{"update-rule", "text-keys", "threshold-rule", "select-case"},
         {"read-plan", "16-criticalities", "fanout-1"}}) {
     arguments.variants = variants;
     execute_run(arguments, log);
