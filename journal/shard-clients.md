@@ -59,3 +59,18 @@ hub.toml with one replica and 4 or 8 shards, on a machine with a load of 40 to 6
 | Loading each shard's rows at that shard, concurrently | 85 s, with 4 shards | 14 s, with 8 |
 
 The second row's two changes were not measured apart. Whether the send lag stays below 5 ms needs a quiet machine.
+
+## Open: shards on one narrow link
+
+`tests/repro/network_shards_overfill_narrow_link.py` has three shards behind 4 Mbit/s, and 100 trips with 150 ms each. Two runs each, on a loaded machine:
+
+| Beside the trips | Table | Missed | Median, ms |
+|---|---|---|---|
+| A stream with 6 MB of backlog | Unsplit | 0, 0 | 16, 17 |
+| | Split | 5, 4 | 57, 57 |
+| A query of 1.8 MB at criticality 0 | Unsplit | 0, 0 | 28, 25 |
+| | Split | 4, 8 | 60, 58 |
+
+**Wrong guess:** that the shards' repair shares, a third of the link each, were the cause. With 12 lagging streams, dividing them by the shard count halved the records
+delivered, and left the median at 60 ms; and a query has no such share. The likely cause, which was not confirmed, is the congestion window. A session that halves its rate
+still sees the delay of its siblings' bytes, and takes it for a longer route. The senders are separate processes, so a fix needs a budget that the receiver divides.
