@@ -20,21 +20,36 @@ void verify_checksums(BackupReader reader) {
   }
 }
 
-bool has_had_definitions(Client& client, SiteId site) {
-  for (ShardIndex index = 0; index < client.get_shard_count(site); ++index) {
-    Future<Result<SnapshotState>> state;
-    client.describe_snapshot({.site = site, .shard_index = index}, state.get_callback());
-    if (session::get_or_throw(state.wait_for_result()).catalog_version != 0) {
-      return true;
+/// Returns the first shard that has had a definition.
+std::optional<ShardId> find_used_shard(Client& client) {
+  for (SiteId site = 0; site < client.get_site_count(); ++site) {
+    for (ShardIndex index = 0; index < client.get_shard_count(site); ++index) {
+      Future<Result<SnapshotState>> state;
+      client.describe_snapshot({.site = site, .shard_index = index}, state.get_callback());
+      if (session::get_or_throw(state.wait_for_result()).catalog_version != 0) {
+        return make_shard_id(site, index);
+      }
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 void check_target_cluster(Client& client, const BackupHeader& header) {
   if (client.get_site_count() < header.site_count) {
     throw std::runtime_error(fmt::format("the backup has {} sites, but the cluster has only {}",
                                          header.site_count, client.get_site_count()));
+  }
+  const std::optional<ShardId> used_shard = find_used_shard(client);
+  if (!used_shard) {
+    return;
+  }
+  // The catalog's shard has lost its disks, and could not return a version that a sibling reports.
+  if (*used_shard != protocol::kCatalogShard) {
+    throw std::runtime_error(fmt::format(
+        "the cluster is not new: site {} has had definitions, and may have commits that the "
+        "backup lacks; save them with `firmdb backup --skip-site` or `--skip-shard`, and restore "
+        "into a new cluster",
+        *used_shard));
   }
   const CatalogSnapshot catalog = session::get_or_throw(BlockingClient(client).fetch_catalog());
   if (!catalog.definitions.empty()) {
@@ -43,20 +58,8 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
                     catalog.definitions.front().name));
   }
   // Its hold-offs, cursors and streams outlive a DROP, and would be mixed with the restored state.
-  if (catalog.version != 0) {
-    throw std::runtime_error(
-        "the cluster is not new: it has had definitions; restore into empty data directories");
-  }
-  // Only the home site may have lost its disks.
-  for (SiteId site = 0; site < client.get_site_count(); ++site) {
-    if (has_had_definitions(client, site)) {
-      throw std::runtime_error(fmt::format(
-          "the cluster is not new: site {} has had definitions, and may have commits that the "
-          "backup lacks; save them with `firmdb backup --skip-site`, and restore into a new "
-          "cluster",
-          site));
-    }
-  }
+  throw std::runtime_error(
+      "the cluster is not new: it has had definitions; restore into empty data directories");
 }
 
 /// Reports the rows that an INSERT would reject.

@@ -38,10 +38,13 @@ class LostShardTest(unittest.TestCase):
             # A row that is not applied yet would wait for the lost shard's decision.
             self.assertEqual(self.list_keys(table), [*range(6)])
 
+    def start_node(self, node: str) -> None:
+        command = [EXECUTABLE, "node", "--node", node, "-C", self.cluster_file]
+        self.processes[node] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
     def start_cluster(self) -> None:
         for node in NODES:
-            command = [EXECUTABLE, "node", "--node", node, "-C", self.cluster_file]
-            self.processes[node] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+            self.start_node(node)
         self.client = self.enterContext(
             firmdb.Client(self.cluster_file, request_timeout=TIMEOUT_SECONDS)
         )
@@ -102,6 +105,14 @@ class LostShardTest(unittest.TestCase):
         self.assertIn("lacks the rows and hold-offs of shard 0-0", self.replace_cluster("0-0"))
         self.assertEqual(self.list_keys("split"), [1, 2, 4, 5])
         self.assertEqual(self.list_keys("unsplit"), [])
+
+    def test_restore_refuses_a_site_whose_first_shard_alone_is_new(self) -> None:
+        self.run_command(0, "backup", self.backup_file)
+        self.stop_nodes("0.0")
+        shutil.rmtree(self.directory / "data/node-0.0")
+        self.start_node("0.0")
+        error = self.run_command(1, "restore", self.backup_file)
+        self.assertIn("site 0-1 has had definitions", error)
 
     def test_partial_drop_of_a_cursor_has_an_unknown_outcome(self) -> None:
         self.client.follow_changes(cursor="bay").close()
