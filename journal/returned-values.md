@@ -25,6 +25,11 @@ addend inside a guard's term.
 A wrong first guess: a share's bounds were a difference of ranks, which exceeds 64 bits for 1,000 and -5, and a validation would then fall
 back to a read. Such a guard has one term, so the site reports only the sign.
 
+On three sites with round trips of 10 ms, rules that subtract 1.5 from one row committed 74,999 of 75,000 actions at 30,000/s, against 74,995 for an integer. That run shared its machine, and had an election timeout of 100 ms.
+
+The running bound on a row's size only grew, so a row that always has an intent failed it once in some thousand votes. That vote took the exact path, which refuses a row with over 512 intents.
+The bounds now start again before they would fail.
+
 ## RETURNING
 
 | Option | Verdict |
@@ -55,6 +60,8 @@ They are the same at 300 and at 3,000 offered, unless two are given.
 | Timeouts from 50 to 300 ms | 26 | A row with a queue is not taken for a slightly earlier deadline. With only "twice as much time left", it was 6 / 0: a new 50 ms call preempted each holder, and could not commit itself |
 | Two rows at two sites | 24 | Only a request without locks yields its rank, so waits form no cycle. After a partial grant, home repeats the other requests with their full rank |
 | `SELECT`, a test, then `UPDATE` | 25 | The locked row replaces the earlier read of it. Before, it was 10: the holder validated a row that it had read before its wait, and failed |
+
+On the same real cluster, with a third of the rules at the row's site, `FOR UPDATE` committed 115/s of 300 and 76/s of 3,000.
 
 | Not chosen | Why |
 |---|---|

@@ -218,7 +218,11 @@ bool RunningBounds::add_operation(const Intent& added) {
 bool RunningBounds::try_admit_attempt(PreparedAttempt& attempt) {
   const auto prepare_row = [](const Intent& intent) {
     RunningBounds& bounds = get_bounds(intent);
-    return bounds.max_bytes_ > 0 || bounds.restart(intent);
+    // The sum also counts the writes that have ended, so it reaches the limit on any busy row.
+    const bool is_usable =
+        bounds.max_bytes_ > 0 &&
+        bounds.max_bytes_ + bound_growth(intent.operation) <= program::kMaxRowBytes;
+    return is_usable || bounds.restart(intent);
   };
   const auto require = [](const Intent& intent, const auto& term, std::int64_t constant) {
     return get_bounds(intent).require_term(term, constant, intent);

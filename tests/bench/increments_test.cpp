@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "bench/increments/increment_history.h"
+#include "tests/support/command.h"
 
 namespace firmdb::bench {
 namespace {
@@ -39,7 +40,8 @@ TEST(Increments, ShortRunOnHotRowsHasNoViolation) {
        .timeout_ms = 30'000,
        .thread_count = 1,
        .cluster = {.process_overrides = {"pin_leaders=false", "preallocated_log_bytes=4194304",
-                                         "prefault_heap_bytes=1048576"}}},
+                                         "prefault_heap_bytes=1048576"},
+                   .executable = test_support::get_firmdb_program()}},
       false, log))
       << log.str();
   EXPECT_THAT(log.str(), testing::ContainsRegex("peak: [1-9][0-9]*/s without RETURNING, [1-9]"));

@@ -27,6 +27,21 @@ TEST_F(RunningBoundsTest, KeepAPromiseAfterOneOfItsRowsHasUsedTheMarginOfAnother
   EXPECT_EQ(prepare_block(3, {{3, {{"a", kAdd64, -2}}}}), Lines{});
 }
 
+TEST_F(RunningBoundsTest, AdmitEveryAdditionToARowWhoseIntentsNeverEnd) {
+  constexpr std::uint64_t kUndecidedBlockCount = 10;
+  for (std::uint64_t sequence = 1; sequence <= 300; ++sequence) {
+    std::vector<state::TestSlot> slots(state::kMaxSlotCount, {0, {{"a", kAdd64, 1}}});
+    for (std::size_t index = 0; index < slots.size(); ++index) {
+      slots[index].transaction = (sequence * slots.size()) + index;
+    }
+    ASSERT_EQ(prepare_block(sequence, slots).size(), 1) << "a rejection in block " << sequence;
+    if (sequence > kUndecidedBlockCount) {
+      abort_slots(sequence - kUndecidedBlockCount, state::kAllSlots);
+    }
+    apply_log();
+  }
+}
+
 /// The parameter is the seed.
 struct RandomVotes : VoterTest, testing::WithParamInterface<int> {
   std::int64_t draw_integer(std::int64_t low, std::int64_t high) {

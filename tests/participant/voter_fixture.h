@@ -38,7 +38,7 @@ struct VoterTest : site::TranscriptTest {
 
   /// Requires `minimum` of the slot's first row, before its own write.
   static program::GuardShare make_guard(std::int64_t minimum) {
-    return {{{0, 0, 1}}, -minimum, true};
+    return {{{0, 0, 1}}, -minimum, program::ShareKind::kDecisive};
   }
 
   /// Home's clock is 100 times `sequence`. A slot without a deadline gets one in 10 s.

@@ -115,5 +115,22 @@ TEST(ReturningDifferentialTest, IntentsAndTemplatesEqualExactReads) {
   EXPECT_GT(template_count, 1500);
 }
 
+TEST(ReturningDifferentialTest, TemplateAcceptsNullOnlyForAnUnusedOutputParameter) {
+  TestDatabase database(kSchema);
+  ASSERT_EQ(database
+                .apply_script(R"(
+CREATE PROCEDURE p(INOUT amount int, OUT total int) LANGUAGE plpgsql AS $$ BEGIN
+  UPDATE t SET n = n + amount WHERE site = 0 AND id = 0 RETURNING n INTO total;
+END $$)")
+                .message,
+            "");
+  program::ExecutionContext context = database.context;
+  context.catalog = database.catalog.get();
+  context.can_return_late = true;
+  const program::Program& procedure = *database.catalog->find_procedure("p");
+  EXPECT_TRUE(compare_template(procedure, {std::int64_t{1}, Null{}}, context).is_template_used);
+  EXPECT_FALSE(compare_template(procedure, {Null{}, Null{}}, context).is_template_used);
+}
+
 }  // namespace
 }  // namespace firmdb::sql
