@@ -104,6 +104,33 @@ The promise gained nothing more there. It was added so that an unchanged shard s
 tests remain evidence. Without it, three of 1,851 engine tests failed; with other seeds, the same three also fail on the old code, in 6, 8 and 17 of 40.
 Two simpler conditions for keeping the epoch were refuted on paper: "the own log has only the first configuration", and "every retained voter has stored `learning`". In both, a new voter wins a term with a vote that its sender has forgotten.
 
+### What the simulator found
+
+The shard-level random test (`RandomFaultTest`, with 2 to 5 voters, reversed changes, and old disks of present and removed members) never found a safety violation.
+`firmdb-sim --variant membership` then found three bugs above the log, within its first 1,000 seeds:
+
+| Bug | Fix |
+|---|---|
+| A duplicate of "add 5, remove 1", 370 ms late, removed replica 1 after a later change had added it again. That a repeated request changes nothing had looked like enough. | A leader ignores a request id that it has already handled for that client. |
+| A learner with a short log reported no backlog before it had applied anything. It was promoted and elected within 2 ms, and expired the site's readings as after a restart. | A learner is lagging until it has applied an entry of its leader. |
+| A removed replica heard no leader, stored the next term in advance, and deposed the leader when it was added again. | Only a voter reserves a term. |
+
+It also reported `P3.real_time_order` in 14 of 400 seeds. A new leader's timestamps may be 100 ms ahead, which the check allows after a logged handover, and a removed leader's handover was not logged.
+
+### Measurements
+
+| Subject | Result |
+|---|---|
+| `RandomFaultTest` with changes, 6,000 new seeds | 42,186 changes during faults, no violation |
+| `firmdb-sim --variant membership`, seeds 1 to 3,000 | 20,199 changes, no violation |
+| Failover of an unchanged shard after its leader's death, simulated | Median 10.9 ms, worst 11.2 ms; documented before as 11.0 and 11.3 ms |
+| Longest gap between commits from 3 to 5 voters and back, simulated with an entry every millisecond | At most 2 ms |
+| Shortest timeout that commits at another site, in the engine tests' cluster | 29 ms with three voters, 37 ms with five |
+| `change_replicas.py resize` and `move` on `storm.toml`, 36 processes on a quiet machine, 898487e4, one run each | Both pass: 100% of the top class on time, no violation |
+| Duration of the commands at a tenth of that storm, on a loaded machine | `add` of two 3.5 s and `move` 3.2 s, of which 2 s are the wait for clients to connect; `remove` 0.2 s |
+
+Not measured: a change of a shard with millions of rows, and one across a narrow link.
+
 ## Abstractions
 
 | Subject | In the model | Consequence |

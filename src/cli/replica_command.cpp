@@ -23,7 +23,7 @@ using launcher::NodeReport;
 constexpr std::chrono::seconds kReadinessTimeout{15};
 /// Clients check the cluster file once a second, and other sites open sessions as often.
 constexpr std::chrono::seconds kConnectionTime{2};
-/// A leader also refuses a change while a voter is only stalled.
+/// Outlasts a stall, which makes a running node look stopped.
 constexpr std::chrono::seconds kRefusalTimeout{3};
 constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr std::chrono::seconds kProgressInterval{1};
@@ -99,6 +99,13 @@ class ReplicaChange {
     query_shard();
     if (!is_requested()) {
       check_removed_nodes();
+      // One unanswered query does not show that a node has stopped.
+      for (const auto end = Clock::now() + kRefusalTimeout;
+           leaves_two_voters() && Clock::now() < end;) {
+        std::this_thread::sleep_for(kPollInterval);
+        query_shard();
+        check_removed_nodes();
+      }
       prepare_added_nodes();
     }
     follow_change();
@@ -119,6 +126,14 @@ class ReplicaChange {
     return make_replica_set(leader_.membership.voters);
   }
   [[nodiscard]] bool is_requested() const { return change_.is_applied_to(get_voters()); }
+
+  [[nodiscard]] bool leaves_two_voters() const {
+    const bool is_cancellation =
+        leader_.membership.phase == "learning" &&
+        change_.is_applied_to(make_replica_set(leader_.membership.old_voters));
+    return !is_cancellation && get_voters().size() > 2 &&
+           change_.apply_to(get_voters()).size() == 2;
+  }
 
   void query_shard() {
     std::vector<NodeId> nodes = config_.list_nodes();
@@ -143,12 +158,8 @@ class ReplicaChange {
           fmt::format("a move must replace a voter by another node, and the voters are {}",
                       format_nodes(voters)));
     }
-    const bool is_cancellation =
-        leader_.membership.phase == "learning" &&
-        change_.is_applied_to(make_replica_set(leader_.membership.old_voters));
     for (const NodeReport& report : reports_) {
-      if (!is_cancellation && change_.apply_to(voters).size() == 2 && voters.size() > 2 &&
-          (change_.removed & voters).contains(report.node.replica) &&
+      if (leaves_two_voters() && (change_.removed & voters).contains(report.node.replica) &&
           report.get_role() != "unreachable") {
         throw std::runtime_error(
             fmt::format("without {}, site {} would have two voters and stop if either fails: use "

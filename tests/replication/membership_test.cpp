@@ -78,6 +78,18 @@ TEST_F(MembershipTest, RemovedLeaderHandsOverAndNeverCampaigns) {
   EXPECT_EQ(leader.node->get_counter("pre_votes"), 0);
 }
 
+TEST_F(MembershipTest, ReplicaThatMissedItsRemovalStopsCampaigning) {
+  Machine& removed = get_follower();
+  shard_.isolate_machine(removed);
+  shard_.change_members({fourth_, to_set(removed)});
+  shard_.cut_links.clear();
+  shard_.scheduler.run_for(200ms);
+  const std::uint64_t pre_vote_count = removed.node->get_counter("pre_votes");
+  EXPECT_LE(shard_.measure_commit_gap(1s), 2ms);
+  EXPECT_EQ(removed.get_role(), "nonmember");
+  EXPECT_EQ(removed.node->get_counter("pre_votes"), pre_vote_count);
+}
+
 TEST_F(MembershipTest, FailsOverAsFastAfterAMove) {
   shard_.change_members({fourth_, to_set(get_follower())});
   shard_.scheduler.run_for(300ms);
