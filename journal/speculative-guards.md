@@ -80,6 +80,19 @@ writes a second and the plain storm still has 100%. Each row adds to the ones ab
   decided, so the row stops for a commit's time, and the transactions that wait hold intents on other
   busy rows. The lowest class is then shed.
 
+### The whole storm
+
+The final design on `storm.toml`, simulated as above, with another seed. All three pass, without a violation.
+
+| Variant | Missed actions, by class | Top p99, ms | Mispredictions |
+|---|---|---|---|
+| `update-rule` | 0, 0, 0, 0 | 25.5 | 0 |
+| `threshold-rule` | 1, 4, 2, 1 | 29.8 | 10,950 |
+| `select-case` | 0, 0, 0, 0 | 30.0 | 12,103 |
+
+On an idle machine with real servers, one run each at commit 8621741e, they also pass at 50,000 actions/s,
+on 9.6, 9.9 and 9.8 cores. The plain storm took 9.6.
+
 ### CPU time
 
 `measure_cost.py --kinds action --action-rates 10000,50000` on the storm, for one more action, over
@@ -107,6 +120,9 @@ other side of a threshold.
   result was right. Only the site with the negative share returned its cells, and a guard with an
   unknown cell "may hold". Every site of such a guard now returns them.
 - The simulator's variant `speculative_guards` keeps balances around their thresholds under faults.
+  Seeds 1,000 to 3,999 had 234,000 mispredictions, and no wrong result, change or firing. Two of them fail
+  other checks, whose causes are not known yet: 1114 the real-time order of a `DELETE` that finds no row, and 1866
+  the release of an inherited intent after a cut link and a leader's failure.
 
 ## EXPLAIN
 
