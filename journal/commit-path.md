@@ -93,3 +93,16 @@ The rest of the difference is mostly hedges. Near deadlines they spend their who
 
 An entry waits for the previous one's sync, which was estimated as the mean latency less the round trip, up to 2.2 ms. Under stalls that is always 2.2 ms, although the sync takes 0.8, and an action waits four times.
 An entry with a top-class record now waits only for the least recent sync. With two seeds under stalls, the median fell from 31.5 and 31.1 ms to 30.7 and 30.4, and the share on time rose from 99.29 and 99.42% to 99.50 and 99.53%.
+
+## Timers of recovery
+
+These only decide how soon an outcome comes. They affect no safety property.
+
+| Who | Rule |
+|---|---|
+| A participant | Times its request to reach W1 at the attempt's recovery time or, while it hears H, when a proposal of that time would be logged there. It asks at once if H is unreachable, or if a backward clock step has left the deadline over 61 s ahead. After a smaller step it asks only H, from the time that the attempt had left. |
+| A witness | Logs a proposal for a block in recovery without the usual interval between entries. |
+| W1 | After ballot 2 with an acceptance of commit, and while it hears W2, defers ballot 3 until W2's reply is overdue, but not beyond the last time at which the revocation can end by the deadline + 20 ms. Its new leader completes the ballot from W2's buffered acceptance. |
+| H | Sends a higher ballot to W2 at the last time at which that can release the locks in time. After that time, it first awaits W1's reply, and until the timeout if a relayed ballot would end later. If it learns of W2's acceptance before it has sent the revocation, it sends only the higher ballot. It revokes earlier while the links to both witnesses may be cut. |
+| A sender, under 5 ms of silence | Copies and relays the first 8 messages of each 20 ms. It copies up to 256, unless the round trip was 3 ms above its base in the last 100 ms. |
+| A sender, after more | Also hedges the messages of the last round trip and 25 ms. It ignores a report of silence that its own stall explains. |
