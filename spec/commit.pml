@@ -28,6 +28,7 @@ mtype = {
   closed_witness_ignores_recovery, drop_inherited_slot, drop_not_logged, restart_on_revocation,
   client_answered_before_abort_record, no_client_tombstone, no_fence, horizon_falls,
   tombstone_expires_before_horizon, early_child_is_proposed, witness_forwards_proposal,
+  witnessed_child_skips_parent_log,
   /* Cases. */
   deposed_leader_aborts, accepted_fenced_and_silent, prepare_follows_abort, retry_races_attempt,
   parent_lost_after_child_started, decision_collected_while_paused,

@@ -46,7 +46,10 @@ inline receive_abort(t) {
 inline run_parent(t, value) {
   leader[t].has_run_parent = true;
   append_record(t, parent_record, value);
-  leader[t].has_request = value == COMMIT
+  leader[t].has_request = value == COMMIT;
+  /* Without witnesses, only a later record of the same log can commit the child. */
+  WHEN(STARTS_EARLY && (!HAS_WITNESSES || MUTATED(witnessed_child_skips_parent_log)),
+    leader[t].has_parent_commit = value == COMMIT)
 }
 
 #define can_start_child_early(t) \

@@ -57,7 +57,7 @@ typedef Leader {
   mtype:phase state; /* 0 until it has applied an entry of its term */
   bool has_request;
   bool has_run_parent;
-  bool has_parent_commit; /* applied; used only with STARTS_EARLY */
+  bool has_parent_commit; /* applied, or appended without witnesses; only with STARTS_EARLY */
   bool has_sent_abort;
   bool has_outcome;  /* the applied tombstone of a committed transaction */
   bool is_admitted;  /* used only with FENCES */

@@ -18,7 +18,7 @@ void Coordinator::refuse_late_child(Transaction& child) {
 }
 
 // Invariant (P4): the records of a decided parent's child follow that decision in the log. A child
-// of an undecided parent cannot commit before on_firing_logged().
+// of an undecided parent cannot be proposed before on_firing_logged().
 void Coordinator::start_children(Transaction& parent, ParentStep step) {
   Run& run = *parent.attempt.run;
   parent.child_count = 0;
@@ -36,6 +36,11 @@ void Coordinator::start_children(Transaction& parent, ParentStep step) {
       child->parent_state = ParentState::kCommitAppended;
       if (child->stage == Stage::kAwaitingParent) {
         record_outcome(*child);
+      } else if (const AttemptId id = child->attempt.header.id;
+                 step == ParentStep::kOutcomeAppended && id.has_slot() &&
+                 !decider_.has_witnesses(id)) {
+        // Only a later record of this log can commit it, so it need not wait for the parent's.
+        on_firing_logged(firing);
       }
     } else {
       start_child(parent, firing, std::move(info), step, infeasible_deadline);

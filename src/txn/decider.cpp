@@ -213,7 +213,7 @@ void Decider::handle_vote(ShardId participant, const site::YesVote& vote) {
   advance_voted_slots(*block, slots);
 }
 
-// Invariant (P4): a child is not proposed before its parent's commit is logged, and follows it in
+// Invariant (P4): a child's commit is not chosen before its parent's is logged, and follows it in
 // the serial order.
 void Decider::release_child(const AttemptId& id, Timestamp timestamp) {
   OpenBlock& block = *find_block(id.block);

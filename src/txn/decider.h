@@ -50,6 +50,9 @@ class Decider {
   [[nodiscard]] Transaction* find_owner(const AttemptId& id) const;
   [[nodiscard]] state::ShardList list_participants(const AttemptId& id) const;
   [[nodiscard]] state::ShardList list_missing_voters(const AttemptId& id) const;
+  [[nodiscard]] bool has_witnesses(const AttemptId& id) const {
+    return !find_block(id.block)->header.witnesses.empty();
+  }
   /// True until the attempt is proposed.
   [[nodiscard]] bool can_drop_attempt(const AttemptId& id) const;
   /// Aborts such an attempt without telling its owner.

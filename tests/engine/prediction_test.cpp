@@ -48,6 +48,17 @@ TEST_F(PredictionTest, VotesOverlapTheReadsOfTheCheck) {
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 10);
 }
 
+TEST_F(PredictionTest, ChildWithoutWitnessesDoesNotWaitForTheLogWriteOfTheCheck) {
+  define_check("IF far_mw > 900 THEN PERFORM trigger_transaction(shed(0, 0, 10)); END IF;");
+  fire_check(1000);
+  const Decision check = get_only_outcome("check_far_end").decision;
+  const Decision child = get_only_outcome("shed").decision;
+  ASSERT_THAT(child, is_committed());
+  expect_prediction_counts(1, 1);
+  EXPECT_GT(child.timestamp, check.timestamp);
+  EXPECT_LT(child.decided_at - check.decided_at, cluster.get_options().sync_delay);
+}
+
 TEST_F(PredictionTest, CheckAtAnotherSiteIsPredictedToo) {
   define_procedure(
       "check_far_end()",
