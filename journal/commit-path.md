@@ -25,6 +25,8 @@ the lock of a background transaction, had yielded, and had started again after i
 | Every predicted child preempts | That aborted an operator's block for nothing (`bugs/rules_wrong_prediction_aborts_operator.md`). |
 | **Only one of the top class that has no time for a second attempt** | Chosen: 99.785% became 100%. |
 
+One real run of `short_deadlines.toml` then had 100%, after 99.54 to 99.82%. Two of `lossy_wan.toml` had no violation.
+
 ## Three centers
 
 With replicas at three sites, the control point was 31 ms before the deadline, and votes take up to 19 ms after the reading. So 50 ms had 39% in the simulator.
@@ -47,7 +49,14 @@ stream, so it would still wait for home's failover. I therefore measured what a 
 
 With 0.2 ms of jitter and 125,000 transactions/s at one site, the first formula left a client's answers 0 to 0.5 ms late. Clients give up 3 ms early, so their transactions now reserve that too.
 
-The short run of `three_centers.toml` went from 52% to 99.79% of the eligible top class. Two thirds of the misses are the 35 ms around the loss of the center, which weigh a third as much in the full workload.
+The short run of `three_centers.toml` went from 52% to 99.79% of the eligible top class. The whole workload had 99.82%, and 93.9% of the offered.
+
+Half of its misses outside the failovers had a retransmitted read, after which the check's own log write passed the control point. A child without witnesses need not wait for that write, because only a later record of the same log can commit it
+(`witnessed_child_skips_parent_log` shows that one with witnesses must). That raised the share of the offered to 97.4%, and lowered the p99 from 30.6 to 29.2 ms. The eligible share stayed at 99.83%: the loss of the center cost 40 actions instead of 28,
+and the leadership's return 15, of the 80 that the goal allows.
+
+On real processes, before that last change, runs without steal had 92 to 93% of the offered instead of 16 to 20%. They had no violation and a p99 of 32 ms, and failed only the threshold of 99.8%. A run with 2 to 3% steal had 96.5% of the eligible.
+The control point is about 25 ms after the reading, and real votes have a p99 of 23 ms.
 
 Not built: a successor that serves from its election, because the vote can prove that its whole log is committed. It would have to hold every abort until its first entry is committed, since the old leader's
 last entry can still win a later term. That saves 8 ms in one case and 3.5 in the other, so 3.5 ms in all.
@@ -93,6 +102,22 @@ The rest of the difference is mostly hedges. Near deadlines they spend their who
 
 An entry waits for the previous one's sync, which was estimated as the mean latency less the round trip, up to 2.2 ms. Under stalls that is always 2.2 ms, although the sync takes 0.8, and an action waits four times.
 An entry with a top-class record now waits only for the least recent sync. With two seeds under stalls, the median fell from 31.5 and 31.1 ms to 30.7 and 30.4, and the share on time rose from 99.29 and 99.42% to 99.50 and 99.53%.
+
+## What stands in the way under stalls
+
+Real runs of `contended_hosts.toml` had 99.72 and 99.78% before the changes to the log's base time, and 99.61 and 99.73% after them, but with 2 to 3% steal. So no gain is shown there, and the goal of 99.9% is missed.
+
+In the simulator, the control lead of 15 ms now equals the time from a proposal to its answer, so a smaller reserve gains nothing. Of 88 misses in one run, 46 were aborted or refused without an election, 26 were commits that were answered late,
+and 16 followed an election. 70 had their home at one of the four stalling sites. In 23, the answer took over 12 ms after a commit that was appended in time. The proposals for a shorter path, none of which is built:
+
+| Design | Misses that it could save | What prevents it |
+|---|---|---|
+| Home logs its acceptance during the witness round | Those 23, and a few by a later control point | A fired transaction's answer is a position in home's stream, which only a log entry after the decision fixes. A position that is reserved at the proposal would block the stream of a new leader that reaches no witness. |
+| Followers serve outcomes | About half of the 23 | A follower learns of the commit from the stalled leader. It would need the other follower's acknowledgement, and both run only 56% of the time. |
+| Followers acknowledge votes to home | Few: the stall is mostly home's | It triples the votes' datagrams. |
+| Votes to the witnesses too | None | The proposal also waits for the check's commit. On separate machines it left a median of 1.1 to 1.5 ms before the check's answer arrived, so the votes were not the last. |
+
+The storm's datagrams are unchanged. Each top-class event needs about 18 urgent messages and their copies, and none of these designs removes one (`datagram-count.md`).
 
 ## Timers of recovery
 
