@@ -41,3 +41,66 @@ The top class had 100% in the first two workloads throughout. The checks are les
 
 **Wrong guess:** generous credits are harmless, because the run queue's weight catches the excess. With 8 units, too much started at once and the lowest class starved after it had been paid for. Doubling the
 weight of a ready task instead gained nothing (36.7%).
+
+## On real processes
+
+One run each on a quiet 32-vCPU machine, with the design above.
+
+| Workload | Before | Credits | Late answers, elections |
+|---|---|---|---|
+| `overload`: top class, second class | 100, 1.2 | 99.74, 57.1 | 291, 6 (before: none) |
+| The same, a shortage removes none or half of the credits instead of a quarter | | 98.35, 56.0 and 98.81, 37.0 | 141, 9 and 38, 4 |
+| 18 sites at an even 200,000/s | 100, 27, 7, 4 | 99.53, 98.6, 98.1, 90.7 | 126, 14 |
+| `noisy_hosts`: top class, lowest | Lowest 98.8 to 99.9 | 99.993, 99.9; passes | |
+| `contended_hosts`: top class, lowest, three runs | 99.8, 98.7 to 99.7 | 99.53, 95.7; 99.72, 98.4; 99.78, 98.9 | 28, 12 and 7 late answers or locks |
+
+**Wrong guess:** fewer credits would keep shared CPUs free enough. Elections came with every value, and also on 18 sites at 15.8 of 26 cores in the mean. The old weight of
+the top class had avoided them only by leaving the CPUs idle. A leader that waits for a CPU is stalled, and its successor would wait for the same ones. So a follower on shared CPUs now
+triples its election timeout while it waits too. `load-policy.md` dropped such a timeout because it delayed failovers of leaders with CPUs of their own, which this one does not touch.
+
+The lowest class of `contended_hosts` was refused although the thread was not full. A lower class holds its credit for the whole 32 ms, so an estimate that is a little high caps its rate.
+The limit now doubles while polls finish their work. In the simulator that changes nothing beyond the spread (89.0 and 89.9%), because its hot site is saturated.
+
+**That was not enough.** With the longer timeout, `overload` had 99.76% and 48.5%, a top p99 of 85 ms and 69 late answers. On CPUs that the kernel shares among all nodes, whatever the second class
+gets makes the top class wait for one, in queues that no priority of ours orders. The top class comes first, so its credits again count up to 16 times in a full shortage, and the second class's goal is missed.
+
+`hub` on 8 shards at 250,000/s had also fallen from 100, 99.9, 100, 75% to 99.99, 99.9, 92, 11%, on fewer cores. On a server an action takes fewer units than the simulator's 18, so 12 is no low estimate there.
+The lower classes now have at least 1.5 times the estimate, which is the column of 8 units above.
+
+## Programs that cost more
+
+A root takes credits for the mean cost of its rule, procedure or statement. Only programs that are not typical have an entry.
+
+| Resource | Collapse | Now |
+|---|---|---|
+| The background threads | Deadline order served only runs that were about to fail, after their reads had been paid for | Such roots wait in a queue of their own, and start at 1.1 times their mean background time. In the common pool, one of 11 ms would take a third of all credits while the leader idles |
+| Compilation | The same order, and each completion dispatched up to 1,024 deferred requests again | A statement is refused at once if those ahead take half of its time. A deferred request is dispatched when its own statement is ready |
+| Recurring expiry events | 40,000 silent sensors fired 75,000 times a second | They take a quarter of the credits. A backoff for each sensor would also have delayed the recheck of a single silent one |
+
+## Storms of firings
+
+Skipping had a delay limit for each criticality, a state of saturation, two hold times, a set of storm rules and an exemption for each sample's first firing. It now has one clock for each criticality, which
+each firing advances by its credits. A firing is skipped if that clock is more than half of its deadline ahead. The storm tests passed unchanged, except for firings at another site, which now count three credits: nothing defers their messages.
+The exemption of rare rules stays, because the clock is not fair among rules.
+
+**Not built: markers.** A due rule was to be logged as a marker, and become a firing only with a credit. But each sample's refusal needs its own outcome with the arguments, and followers cannot evaluate those. So a
+marker would be as large as today's skip, and would add a second path through episodes, the order of firings and failover. A firing that is made and then refused still ends a `once` rule's episode.
+
+`hub` on one simulated shard offers its top class twice the shard's capacity, and the readings and refusals take most of the thread:
+
+| Step | Top class on time, % | Late answers |
+|---|---|---|
+| Before | 13.4 | 12,506 |
+| Credits | 11.1 | 18,495 |
+| Skipping by credits | 13.6 | 13,255 |
+| Tasks yield to delayed readings while the top class itself lacks credits | 18.9 | 0 |
+
+The top class had been losing its time in the readings' backlog, so running fewer of its tasks committed more of them. If it has credits, its tasks keep their share: a late refusal is better than a missed trip.
+
+## What remains
+
+- A node that is too slow even to match a storm's conditions still delays all readings.
+- A waiting request is resent after a failover, so a new leader reads more of them at once. A simulated node reads them all before its first heartbeat, and at 31 us a unit it is then deposed, repeatedly. A server
+  sends overdue heartbeats between batches.
+- Restarts keep their own budget.
+- `hub` commits about 4,700 top-class actions a second on a simulated shard that serves 11,000 without the other classes' refusals and the readings.

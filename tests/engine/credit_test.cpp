@@ -14,7 +14,10 @@ std::ptrdiff_t count_commits(EngineTest& test, const std::vector<Submission>& ca
 
 class CreditTest : public SensorTest {
  public:
-  CreditTest() { faults.slow_cpus(cluster.list_replicas(0), 30us, 10s); }
+  explicit CreditTest(OptionsEditor edit_options = [](ClusterOptions&) {})
+      : SensorTest(edit_options) {
+    faults.slow_cpus(cluster.list_replicas(0), 30us, 10s);
+  }
 };
 
 /// A cluster of its own, in which each sample fires a check with kFanOut actions of the top class.
@@ -60,7 +63,14 @@ TEST_F(CreditTest, BurstThatFitsItsDeadlinesWaitsInsteadOfBeingRefused) {
   EXPECT_EQ(count_commits(*this, calls), calls.size());
 }
 
-TEST_F(CreditTest, FloodDoesNotStarveAnotherClientOfItsCriticality) {
+class FloodTest : public CreditTest {
+ public:
+  /// Unlike a server, a simulated node reads all messages before it sends a heartbeat. On this slow
+  /// CPU, the flood's resent requests would look like a failure, so there is no other replica.
+  FloodTest() : CreditTest([](ClusterOptions& options) { options.replica_count = 1; }) {}
+};
+
+TEST_F(FloodTest, FloodDoesNotStarveAnotherClientOfItsCriticality) {
   ClientProcess& other_client = connect_client(0, "admin");
   ASSERT_THAT(wait_for_answer(submit_sql(other_client, "CALL shed(0, 3, -1)", {1s, 15})),
               is_committed());
@@ -76,7 +86,9 @@ TEST_F(CreditTest, FloodDoesNotStarveAnotherClientOfItsCriticality) {
     run_for(1ms);
   }
   EXPECT_LT(count_commits(*this, flood_calls), flood_calls.size() * 3 / 4);
-  EXPECT_EQ(count_commits(*this, other_calls), other_calls.size());
+  for (const Submission& call : other_calls) {
+    EXPECT_THAT(wait_for_answer(call), is_committed());
+  }
 }
 
 TEST_F(CreditTest, TransactionsThatOnlyWaitHoldNoCredit) {

@@ -27,8 +27,16 @@ TEST_F(CreditPoolTest, LimitFollowsTheCostAndTheCpuShortageDownToAFloor) {
 }
 
 TEST_F(CreditPoolTest, SlackAddsCreditsOnlyWithoutACpuShortage) {
-  EXPECT_EQ(compute_limit(4us, 0, 1), 2 * compute_limit(4us, 0));
+  EXPECT_EQ(compute_limit(4us, 0, 1), compute_limit(4us, 0) * 4 / 3);
   EXPECT_EQ(compute_limit(4us, 1, 1), compute_limit(4us, 1));
+}
+
+TEST_F(CreditPoolTest, OnSaturatedCpusABusyTopClassLeavesNothingToTheOthers) {
+  const std::size_t limit = compute_limit(4us, 0.5);
+  pool.take_credits(kMaxCriticality, 40);
+  EXPECT_EQ(compute_limit(4us, 0.5), limit);
+  EXPECT_EQ(compute_limit(4us, 1), 0);
+  EXPECT_TRUE(pool.has_free_credit(kMaxCriticality, true, 0));
 }
 
 TEST_F(CreditPoolTest, LessCriticalWorkTakesNoCreditFromMoreCriticalWork) {
