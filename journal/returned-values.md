@@ -51,7 +51,7 @@ The bounds now start again before they would fail.
 
 300 read-then-write actions a second on one row committed none. Every release resumed all waiters, the earliest deadline took the lock, and it was always
 the one about to pass. The figures are commits a second from `engine_test --gtest_filter='*OverloadedLock*'`: simulated time, round trips of 10 ms and timeouts of 200 ms.
-They are the same at 300 and at 3,000 offered, unless two are given.
+They are the same at 300 and at 3,000 offered, unless two are given. Without the queue, the first two cases commit 1 or 2.
 
 | Case | Commits/s | Needs |
 |---|---|---|
@@ -88,3 +88,5 @@ on a machine with twice as many busy threads as cores.
 
 What stands in the way of 500,000/s: each leader does a third of the homes' work and all of its site's votes and writes, and would have 2 us for each transaction. Receiving takes a fifth of its time, applying
 the log a fifth, running the calls 15% and voting 10%, so no single change halves it. Clients would have to send calls in batches that share one id, one outcome record and one answer.
+
+Open: on the busy machine, the rate without `RETURNING` fell from 156,000/s to 84,000/s between 200,000 and 400,000 offered. An idle machine must show whether refusals cost that much.
