@@ -96,8 +96,6 @@ Datum evaluate_coalesce(Execution& execution, const ExpressionList& operands, co
       return evaluate_coalesce(execution, expression.operands, row);
     case Operation::kOuterValue:
       return execution.store->get_lookups().outer_values[expression.index];
-    case Operation::kJoinedColumn:
-      return execution.store->get_lookups().joined_row[expression.index];
     case Operation::kSubquery:
       return evaluate_subquery(execution, static_cast<const Subquery&>(expression), row);
     case Operation::kRecordField:
@@ -158,6 +156,10 @@ Datum evaluate_operation(Execution& execution, const Expression& expression, con
       ++execution.step_count;
       return apply_to_integers(execution, expression, *left, *right);
     }
+  }
+  if (expression.operation == Operation::kJoinedColumn) {
+    ++execution.step_count;
+    return execution.store->get_lookups().joined_row[expression.index];
   }
   return evaluate_tree(execution, expression, row);
 }

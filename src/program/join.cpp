@@ -31,6 +31,19 @@ class MatchFinder {
                       : search_candidates(matches);
   }
 
+  /// For a join whose result is unknown already.
+  void request_matches() {
+    // A filter may have subqueries, and a durable row may have been read for update.
+    const Scan& scan = join_.scan;
+    if (is_by_key_ && scan.table->kind == TableKind::kReading && !scan.is_for_update &&
+        scan.key_filter == nullptr && scan.filter == nullptr) {
+      request_named_rows(execution_, scan);
+    } else {
+      RowList matches;
+      find_matches(matches);
+    }
+  }
+
  private:
   bool search_candidates(RowList& matches) {
     if (candidates_ == nullptr || !join_.has_constant_patterns) {
@@ -125,16 +138,23 @@ bool apply_join(Execution& execution, const Join& join, std::size_t cell_count, 
   rows.reserve(outer_rows.size());
   for (const RowView& row : outer_rows) {
     lookups.joined_row = row.cells;
+    if (execution.error) {
+      is_known = false;
+      break;
+    }
+    if (!is_known) {
+      finder.request_matches();
+      continue;
+    }
     RowList matches;
-    is_known = !execution.error && finder.find_matches(matches) && is_known;
+    is_known = finder.find_matches(matches);
     if (matches.empty() && join.is_left) {
       rows.push_back(row);
     }
     for (const RowView& match : matches) {
       // No other row shares the cells of `row`, so its last match needs no copy of them.
-      Datum* const cells = !is_known || &match == &matches.back()
-                               ? row.cells
-                               : execution.arena.copy_array(row.cells, cell_count);
+      Datum* const cells =
+          &match == &matches.back() ? row.cells : execution.arena.copy_array(row.cells, cell_count);
       is_known =
           is_known && append_joined_row(execution, {cells, cell_count}, join.first_cell,
                                         {match.cells, join.scan.table->columns.size()}, rows);

@@ -4,8 +4,8 @@
 
 #include "program/evaluator.h"
 #include "program/interpreter.h"
-#include "program/key_ranges.h"
 #include "program/row_store.h"
+#include "program/scan.h"
 
 namespace firmdb::program {
 
@@ -144,17 +144,13 @@ class TemplateCompiler {
 };
 
 void request_scan(Execution& execution, const Scan& scan) {
-  if (!scan.names_rows) {
-    if (ReadPlan plan; plan_reads(execution, scan, plan)) {
-      for (const PlannedRead& read : plan) {
-        if (!read.is_covered) {
-          execution.store->request_shard_rows(*scan.table, read.request);
-        }
+  if (scan.names_rows) {
+    request_named_rows(execution, scan);
+  } else if (ReadPlan plan; plan_reads(execution, scan, plan)) {
+    for (const PlannedRead& read : plan) {
+      if (!read.is_covered) {
+        execution.store->request_shard_rows(*scan.table, read.request);
       }
-    }
-  } else if (const auto rows = list_named_rows(execution, scan)) {
-    for (const NamedRow& row : *rows) {
-      execution.store->request_shard_rows(*scan.table, {row.site, {row.key}});
     }
   }
 }

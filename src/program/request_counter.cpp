@@ -5,31 +5,26 @@
 
 namespace firmdb::program {
 
-[[gnu::flatten]] std::size_t hash_request(const ReadRequest& request) {
+[[gnu::flatten]] std::size_t hash_request(ByteView first_key, std::uint64_t other_fields) {
   // The address is random, so that no client can choose keys that collide.
   static constexpr char kSeed = 0;
-  std::uint64_t seed =
-      reinterpret_cast<std::uintptr_t>(&kSeed) +
-      ((std::uint64_t{request.row_limit} << 40U) |
-       (std::uint64_t{to_number(request.get_shard())} << 20U) |
-       (request.sample_filter.index() << 1U) | std::uint64_t{request.is_for_update});
-  if (!request.range.is_point()) {
-    seed = absl::HashOf(seed, request.range.end, request.page_columns);
-  }
+  const std::uint64_t seed = reinterpret_cast<std::uintptr_t>(&kSeed) + other_fields;
   // XXH3 mixes too little of its seed into the hash of a short key.
-  return XXH3_64bits_withSeed(request.range.begin.data(), request.range.begin.size(),
-                              seed * 0x9E3779B97F4A7C15U);
+  return XXH3_64bits_withSeed(first_key.data(), first_key.size(), seed * 0x9E3779B97F4A7C15U);
 }
 
 bool RequestCounter::try_add_distinct_item(const Item& item) {
   is_exact_ = true;
   for (const Item& unchecked : std::exchange(unchecked_items_, {})) {
-    byte_count_ -= hashes_.insert(unchecked.hash).second ? 0 : unchecked.byte_count;
+    byte_count_ -= hashes_.insert(hash_request(unchecked.first_key, unchecked.other_fields)).second
+                       ? 0
+                       : unchecked.byte_count;
   }
+  const std::size_t hash = hash_request(item.first_key, item.other_fields);
   if (!has_capacity(hashes_.size(), item)) {
-    return hashes_.contains(item.hash);
+    return hashes_.contains(hash);
   }
-  byte_count_ += hashes_.insert(item.hash).second ? item.byte_count : 0;
+  byte_count_ += hashes_.insert(hash).second ? item.byte_count : 0;
   return true;
 }
 

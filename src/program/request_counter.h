@@ -1,4 +1,4 @@
-// Counts the distinct read requests of a run. It compares none of them until they could exceed a
+// Counts the distinct read requests of a run. It hashes none of them until they could exceed a
 // limit, which those of most runs never do.
 #pragma once
 
@@ -8,10 +8,23 @@
 
 namespace firmdb::program {
 
-/// It differs between processes.
-std::size_t hash_request(const ReadRequest& request);
+/// Combines the fields of `request` other than its first key.
+inline std::uint64_t combine_other_fields(const ReadRequest& request) {
+  const std::uint64_t fields = (std::uint64_t{request.row_limit} << 40U) |
+                               (std::uint64_t{to_number(request.get_shard())} << 20U) |
+                               (request.sample_filter.index() << 1U) |
+                               std::uint64_t{request.is_for_update};
+  return request.range.is_point() ? fields
+                                  : absl::HashOf(fields, request.range.end, request.page_columns);
+}
 
-/// A collision of hashes only makes it miss one request.
+/// `other_fields` is from combine_other_fields(). The result differs between processes.
+std::size_t hash_request(ByteView first_key, std::uint64_t other_fields);
+inline std::size_t hash_request(const ReadRequest& request) {
+  return hash_request(request.range.begin, combine_other_fields(request));
+}
+
+/// It points into the keys of the requests. A collision of hashes only makes it miss one request.
 class RequestCounter {
  public:
   /// The counts include repeated requests only while they are at most these.
@@ -20,7 +33,7 @@ class RequestCounter {
 
   /// Returns false if `request` is new and would exceed a limit. It then does not count.
   bool try_add_request(const ReadRequest& request) {
-    const Item item{hash_request(request),
+    const Item item{request.range.begin, combine_other_fields(request),
                     kOverheadBytes + request.range.begin.size() + request.range.end.size()};
     if (!is_exact_ && has_capacity(unchecked_items_.size(), item)) [[likely]] {
       unchecked_items_.push_back(item);
@@ -36,7 +49,8 @@ class RequestCounter {
 
  private:
   struct Item {
-    std::size_t hash = 0;
+    ByteView first_key;
+    std::uint64_t other_fields = 0;
     std::size_t byte_count = 0;
   };
 

@@ -94,10 +94,8 @@ RowHandle* RowStore::find_handle(SiteId site, ByteView key) const {
   return *row;
 }
 
-Lookups& RowStore::get_lookups() {
-  if (!lookups_) {
-    lookups_ = std::make_shared<Lookups>(execution_);
-  }
+Lookups& RowStore::create_lookups() {
+  lookups_ = std::make_shared<Lookups>(execution_);
   return *lookups_;
 }
 

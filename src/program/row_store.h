@@ -57,7 +57,7 @@ class RowStore {
   std::optional<StoredRows> request_rows(const ReadRequest& request);
   [[nodiscard]] ReadSource& get_source() const { return source_; }
 
-  Lookups& get_lookups();
+  Lookups& get_lookups() { return lookups_ ? *lookups_ : create_lookups(); }
   /// The writes that a read sees. In a subquery, they exclude those of the running statement.
   [[nodiscard]] std::span<const Write> get_visible_writes() const;
   /// Hides the writes from now until end_statement() from subqueries.
@@ -99,6 +99,7 @@ class RowStore {
                    ColumnMask columns, RowList& rows, ByteView& next_key);
   bool merge_shard_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
                         RowList& rows, ByteView& next_key);
+  Lookups& create_lookups();
   void reset_subqueries();
   void report_request_limit();
   /// Returns nullptr unless `request` is for one row, which it or an earlier one reads for update.

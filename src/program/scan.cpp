@@ -73,6 +73,14 @@ Datum filter_row(Execution& execution, const Scan& scan, const RowView& row) {
   }
 }
 
+ReadRequest make_named_request(const Scan& scan, const NamedRow& row) {
+  return {.site = row.site,
+          .range = {row.key},
+          .is_for_update = scan.is_for_update,
+          .sample_filter =
+              scan.skips_stale_readings ? make_expiry_filter(*scan.table) : SampleFilter()};
+}
+
 template <typename Filter>
 bool keep_matches(Execution& execution, RowList& rows, std::size_t row_limit, Filter filter) {
   bool is_known = true;
@@ -161,14 +169,9 @@ bool fetch_named_rows(Execution& execution, const Scan& scan, RowList& rows) {
   if (!named_rows) {
     return false;
   }
-  ReadRequest request{.is_for_update = scan.is_for_update};
-  if (scan.skips_stale_readings) {
-    request.sample_filter = make_expiry_filter(*scan.table);
-  }
   bool is_known = true;
   for (const NamedRow& named : *named_rows) {
-    request.site = named.site;
-    request.range.begin = named.key;
+    const ReadRequest request = make_named_request(scan, named);
     const std::size_t previous_count = rows.size();
     if (!execution.store->read_rows(*scan.table, request, scan.columns, rows)) {
       is_known = false;
@@ -177,6 +180,12 @@ bool fetch_named_rows(Execution& execution, const Scan& scan, RowList& rows) {
     }
   }
   return is_known && !execution.error;
+}
+
+void request_named_rows(Execution& execution, const Scan& scan) {
+  for (const NamedRow& row : list_named_rows(execution, scan).value_or(std::span<NamedRow>())) {
+    execution.store->request_shard_rows(*scan.table, make_named_request(scan, row));
+  }
 }
 
 bool filter_rows(Execution& execution, const Scan& scan, RowList& rows, std::size_t row_limit) {

@@ -22,6 +22,9 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
 /// unknown.
 bool fetch_named_rows(Execution& execution, const Scan& scan, RowList& rows);
 
+/// Makes only the requests of fetch_named_rows(), for a scan that is not for update.
+void request_named_rows(Execution& execution, const Scan& scan);
+
 /// Fails the run, unless Scan::key_filter excludes the key of `request`.
 void report_missing_reading(Execution& execution, const Scan& scan, const ReadRequest& request);
 

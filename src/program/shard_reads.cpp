@@ -79,10 +79,10 @@ bool RowStore::merge_shard_rows(const Table& table, const ReadRequest& request, 
 
 void RowStore::request_shard_rows(const Table& table, const ReadRequest& request) {
   if (const unsigned shard_count = get_shard_count(request.site); shard_count == 1) {
-    request_rows(request);
+    fetch_rows(table, request);
   } else {
     visit_shard_requests(table, request, shard_count,
-                         [&](const ReadRequest& part) { request_rows(part); });
+                         [&](const ReadRequest& part) { fetch_rows(table, part); });
   }
 }
 

@@ -20,7 +20,7 @@ TEST(RequestCounterTest, AgreesWithASetOfTheRequests) {
     std::set<Bytes> requests;
     std::size_t byte_count = 0;
     for (int index = 0; index < 150; ++index) {
-      const Key begin(1 + (random() % 3), static_cast<char>(random() % 2));
+      const ByteView begin = ByteView(random() % 2 == 0 ? "aaa" : "bbb").substr(random() % 3);
       ReadRequest request{static_cast<SiteId>(random() % 2), {begin}};
       request.range.end = random() % 4 == 0 ? "z" : "";
       request.row_limit = random() % 8 / 7;
