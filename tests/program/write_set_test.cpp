@@ -21,10 +21,11 @@ TEST(WriteSetTest, EncodesOneSiteWorkForEachSite) {
   const Bytes payload = encode_bytes(assignments);
   const std::vector<std::pair<SiteId, SiteWork>> expected = {
       {1, {{{"d", WriteKind::kDelete}, {"p", WriteKind::kPut, "row"}}}},
-      {3, {{{"g"}}, {{{{0, 1, -1}}, -3, false, 0}}}},
+      {3, {{{"g"}}, {{{{0, 1, -1}}, -3, ShareKind::kPartial, 0}}}},
       {5,
        {{{"a"}, {"b", WriteKind::kUpdate, payload}},
-        {{{{1, 2, 1}, {0, 4, 2}}, -8, false, 0}, {{{1, 0, 0}}, 7, true, 1}}}}};
+        {{{{1, 2, 1}, {0, 4, 2}}, -8, ShareKind::kPartial, 0},
+         {{{1, 0, 0}}, 7, ShareKind::kDecisive, 1}}}}};
   ASSERT_EQ(writes.parts.size(), expected.size());
   for (std::size_t index = 0; index < expected.size(); ++index) {
     EXPECT_EQ(writes.parts[index].shard, get_first_shard(expected[index].first));
