@@ -70,10 +70,12 @@ for one more operation, less that of the nearly idle cluster (0.8 to 1.1 cores),
 
 With equal build options on the simulator's actors, run at the same time, one more check took 41.6 and 45.9 us before, and 35.9 and 41.0 us after.
 
+`national_phasors.toml` passed in one run on a quiet machine, with 99.3% of its checks on time, against 92% for 974354f. That build also had other changes to admission and readings.
+
 ## What stands in the way
 
 A quarter fewer instructions gave an eighth less time. On the home's thread no function has over 3.1% of a check, and the kernel and encryption have 24%.
-Most of the rest is cache misses on objects that wait a round trip: the `Transaction`, its `Run`, its client and its entries.
+The machine has no counters, but the samples suggest cache misses on objects that wait a round trip: the `Transaction`, its `Run`, its client and its entries.
 Reaching 12 us needs a check without those objects, which means a second path through admission, timers and the answer.
 
 A join still evaluates each key in both runs. In a firing with a fan-out of 1, the two programs are a ninth of the leaders' instructions, and the rest is its reading, its commit and their polls.
@@ -89,4 +91,4 @@ have to carry nearly the same bytes. A sum of doubles would also round different
 **Allocations were not the main cost.** Removing two thirds of them and a quarter of the messages saved 11% of the instructions. The layers of a one-row `SELECT` cost more.
 
 **A latency test held only by its seed.** Smaller replies shifted the phase of a paged scan, and a critical call then took 14.5 ms against a limit of 13.6. The old code exceeded that
-limit on five of six other seeds, because the call waited for one step of the scan in each of seven polls. The steps after a read's first are now half as long.
+limit on five of six other seeds, because the call waited for one step of the scan in each of seven polls. The steps after a read's first are now half as long, and those six seeds pass.
