@@ -45,6 +45,13 @@ struct WitnessTest : site::TranscriptTest {
     return run_poll();
   }
 
+  /// Requires accepted `slots`, whose ballot first waits for the outcome of a live home.
+  void start_ballot(SlotMask slots) {
+    EXPECT_EQ(request_recovery(slots), Lines{});
+    EXPECT_NE(wait_for_output(10ms), Lines{});
+    apply_log();
+  }
+
   void poll_role() override { witness.poll(); }
   void on_ballot_logged(const state::BallotRecord& record, SlotMask slots,
                         const state::DeciderState& decider) override {
@@ -104,11 +111,27 @@ TEST_F(WitnessTest, AwaitsTheProposalsOfALiveHomeForEachSlot) {
   EXPECT_EQ(wait_for_output(10ms), Lines{"log: Start b1{1}"});
 }
 
+TEST_F(WitnessTest, ForwardsTheCommitOfHomeInsteadOfRunningABallot) {
+  propose_commit(0b11);
+  apply_log();
+  EXPECT_EQ(request_recovery(0b11), Lines{});
+  EXPECT_EQ(send_step(kHome, kLearn, 0b01, {0, Acceptance{0, kCommit}, true}),
+            Lines{"to 3: Resolve b1{0} commit@7"});
+  EXPECT_EQ(wait_for_output(10ms),
+            (Lines{"to 2: Join b1{1} promised 2 ballot 0 commit@7", "log: Start b1{1}"}));
+}
+
+TEST_F(WitnessTest, AnswersAQueryOnlyWithLoggedAcceptances) {
+  propose_commit(0b01);
+  apply_log();
+  propose_commit(0b10);
+  EXPECT_EQ(send_step(kHome, kLearn, 0b11, {}), Lines{"to 1: Learn b1{0} ballot 0 commit@7"});
+}
+
 TEST_F(WitnessTest, DefersARevocationUntilThePartnersReplyIsOverdue) {
   propose_commit(0b11);
   apply_log();
-  request_recovery(0b11);
-  apply_log();
+  start_ballot(0b11);
   advance_time(14ms);
   EXPECT_EQ(send_step(kHome, kAccept, 0b11, {.accepted = Acceptance{3}}), Lines{});
   send_step(kPartner, kLearn, 0b01, {2, Acceptance{2, kCommit}});
@@ -164,8 +187,7 @@ TEST_F(WitnessTest, OnlyAProposalInRecoverySkipsTheEntryInterval) {
 TEST_F(WitnessTest, ForwardsARevocationOfSlotsInRecovery) {
   propose_commit(0b11);
   apply_log();
-  request_recovery(0b11);
-  apply_log();
+  start_ballot(0b11);
   advance_time(22ms);  // The partner's reply is overdue.
   send_step(kHome, kAccept, 0b10, {.accepted = Acceptance{state::kOverrideBallot}});
   EXPECT_EQ(apply_log(), (Lines{"to 1: Learn b1{1} promised 3 ballot 3 abort",

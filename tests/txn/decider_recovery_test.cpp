@@ -33,8 +33,9 @@ TEST_F(DeciderRecoveryTest, AnAcceptanceCancelsARevocationThatIsNotSentYet) {
   EXPECT_EQ(advance_time(kRevocationTime + 1ms), Lines{"log: Accept b1{0,1} ballot 1 abort"});
   EXPECT_EQ(receive_acceptance(1, 0b01), Lines{"log: Learn b1{0} ballot 0 commit@10 chosen"});
   EXPECT_EQ(apply_log(),
-            (Lines{"to 3: Resolve b1{0} commit@10", "to 1: Accept b1{1} ballot 3 abort",
-                   "to 2: Accept b1{1} ballot 1 abort"}));
+            (Lines{"to 3: Resolve b1{0} commit@10",
+                   "to 1: Learn b1{0} promised 1 ballot 0 commit@10 chosen",
+                   "to 1: Accept b1{1} ballot 3 abort", "to 2: Accept b1{1} ballot 1 abort"}));
 }
 
 TEST_F(DeciderRecoveryTest, AnAcceptanceInThePollThatLogsThePromiseCancelsTheRevocation) {
@@ -42,7 +43,8 @@ TEST_F(DeciderRecoveryTest, AnAcceptanceInThePollThatLogsThePromiseCancelsTheRev
   advance_time(kRevocationTime + 1ms);
   apply_entries(*this);
   EXPECT_EQ(receive_acceptance(2, 0b1), Lines{"log: Learn b1{0} ballot 0 commit@10 chosen"});
-  EXPECT_EQ(apply_log(), Lines{"to 3: Resolve b1{0} commit@10"});
+  EXPECT_EQ(apply_log(), (Lines{"to 3: Resolve b1{0} commit@10",
+                                "to 1: Learn b1{0} promised 1 ballot 0 commit@10 chosen"}));
 }
 
 TEST_F(DeciderRecoveryTest, ARecoveryCommitsOneRevokedSlotAndAnotherAborts) {
@@ -132,17 +134,24 @@ TEST_F(DeciderRecoveryTest, ANewLeaderResumesEachSlotFromItsLoggedState) {
   replace_leader();
   EXPECT_EQ(take_events(), (Lines{"1 inherited", "2 inherited", "3 inherited"}));
   // As from the failover buffer. Slot 1 is revoked, so only slot 2 can still commit.
-  EXPECT_EQ(
-      receive_acceptance(1, 0b0110),
-      (Lines{"to 3: Resolve b1{0} commit@10", "to 1: Accept b1{1} ballot 3 abort",
-             "to 2: Accept b1{1} ballot 1 abort", "log: Learn b1{2} ballot 0 commit@10 chosen",
-             "log: Accept b1{3} ballot 1 abort"}));
+  EXPECT_EQ(receive_acceptance(1, 0b0110),
+            (Lines{"to 3: Resolve b1{0} commit@10", "to 1: Learn b1{2,3}", "to 2: Learn b1{2,3}",
+                   "to 1: Accept b1{1} ballot 3 abort", "to 2: Accept b1{1} ballot 1 abort",
+                   "log: Learn b1{2} ballot 0 commit@10 chosen"}));
+  // No witness answers the query for slot 3.
+  EXPECT_EQ(wait_for_output(13ms), Lines{"log: Accept b1{3} ballot 1 abort"});
 }
 
 TEST_F(DeciderRecoveryTest, ANewLeaderResumesTheMostCriticalBlockFirst) {
   add_attempt({3}, {}, {.criticality = 2});
   add_attempt({3}, {}, {.criticality = 9});
   log_block();
+  replace_leader();
+  EXPECT_EQ(run_poll(), (Lines{"to 1: Learn b2{0}", "to 2: Learn b2{0}", "to 1: Learn b1{0}",
+                               "to 2: Learn b1{0}"}));
+
+  // Near the deadline, it has no time to query the witnesses.
+  node.now.wall += kDeadline - 10ms;
   replace_leader();
   EXPECT_EQ(run_poll(),
             (Lines{"log: Accept b2{0} ballot 1 abort", "log: Accept b1{0} ballot 1 abort"}));
