@@ -305,6 +305,8 @@ TEST_F(ShardedSiteTest, DefinitionsReachAShardThatWasDown) {
 TEST_F(ShardedSiteTest, IslandedSiteTakesNoSiblingAsAWitnessOfItsClock) {
   constexpr Duration kLag = 2 * kValidity;
   faults.isolate_sites({kHub}, Direction::kBoth, 20s);
+  // The neighbors' reports expire.
+  run_for(1500ms);
   faults.step_clocks(cluster.list_nodes_at(kHub), -kLag, 20s);
   run_for(kLag);
   const std::vector<Row> rows{{1, 2, 1, cluster.get_time() - kLag}};
