@@ -104,6 +104,10 @@ TEST_F(ChecksTest, OnlyAFailoverExcusesATimestampAheadOfRealTime) {
   fault.leader_sites = {0};
   EXPECT_FALSE(lead_real_time(90ms));
   EXPECT_TRUE(lead_real_time(200ms));
+  fault.leader_sites.clear();
+  fault.nodes = {{0, 1}, {0, 2}};
+  EXPECT_FALSE(lead_real_time(90ms));
+  EXPECT_TRUE(lead_real_time(200ms));
 }
 
 TEST_F(ChecksTest, DetectsALateAnswer) {
