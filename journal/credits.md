@@ -77,6 +77,9 @@ A root takes credits for the mean cost of its rule, procedure or statement. Only
 | Compilation | The same order, and each completion dispatched up to 1,024 deferred requests again | A statement is refused at once if those ahead take half of its time. A deferred request is dispatched when its own statement is ready |
 | Recurring expiry events | 40,000 silent sensors fired 75,000 times a second | They take a quarter of the credits. A backoff for each sensor would also have delayed the recheck of a single silent one |
 
+In `credit_test.cpp`, at 3 and 10 times the capacity, long checks committed 8 and 7 of a possible 100 a second, and distinct statements 41 and 30 of 400. Both now exceed 80%. The first version of the
+test of long checks also passed on the old engine: its loop was too short to leave the leader's thread.
+
 ## Storms of firings
 
 Skipping had a delay limit for each criticality, a state of saturation, two hold times, a set of storm rules and an exemption for each sample's first firing. It now has one clock for each criticality, which

@@ -108,7 +108,7 @@ class SlowBackground : public SensorTest {
                           const std::function<std::string(int)>& make_statement) {
     // It runs twice, before and after its read.
     define_procedure("compute_and_read()",
-                     "load := 0; FOR i IN 1..20000 LOOP load := load + i; END LOOP;"
+                     "load := 0; FOR i IN 1..70000 LOOP load := load + i; END LOOP;"
                      "SELECT load_kw INTO load FROM feeder WHERE site = 3 AND id = 3;");
     ClientProcess& other_client = connect_client(0, "admin");
     const auto submit_short_call = [&] {
@@ -140,7 +140,8 @@ class SlowBackground : public SensorTest {
 TEST(SlowBackgroundTest, LongChecksKeepTheirGoodputAtTenTimesTheCapacity) {
   const auto make_statement = [](int) { return "CALL compute_and_read()"; };
   for (const Duration interval : {3333us, 1000us}) {
-    EXPECT_GT(SlowBackground().run_load(interval, make_statement), 80) << interval.count();
+    EXPECT_THAT(SlowBackground().run_load(interval, make_statement),
+                testing::AllOf(testing::Gt(80), testing::Lt(130)));
   }
 }
 
