@@ -64,6 +64,14 @@ The limit now doubles while polls finish their work. In the simulator that chang
 **That was not enough.** With the longer timeout, `overload` had 99.76% and 48.5%, a top p99 of 85 ms and 69 late answers. On CPUs that the kernel shares among all nodes, whatever the second class
 gets makes the top class wait for one, in queues that no priority of ours orders. The top class comes first, so its credits again count up to 16 times in a full shortage, and the second class's goal is missed.
 
+| The lower classes' share of the credits in a full shortage | `overload`: top class, second class | Late answers | 18 sites, from the top class down | Late answers |
+|---|---|---|---|---|
+| 0.75 | 99.76, 48.5; 99.05, 36 | 69; 250 | 99.5, 98.6, 98, 91 (before the longer timeout) | 126 |
+| 0.4 | 99.30, 29; 99.64, 35 | 68; 26, without an election | | |
+| **0.1** | 100, 11.5; 99.992, 10.4 | None | 100, 89, 16, 11 | None |
+
+They keep that tenth beside a busy top class. The weight stays so that they keep 0.75 while it is idle; that combination has not been timed.
+
 `hub` on 8 shards at 250,000/s had also fallen from 100, 99.9, 100, 75% to 99.99, 99.9, 92, 11%, on fewer cores. On a server an action takes fewer units than the simulator's 18, so 12 is no low estimate there.
 The lower classes now have at least 1.5 times the estimate, which is the column of 8 units above.
 

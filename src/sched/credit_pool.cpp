@@ -19,6 +19,9 @@ constexpr double kShortageFactor = 0.75;
 /// the lower classes. They would fill the CPUs until it waits for one: journal/credits.md.
 constexpr double kSaturatedShortage = 0.8;
 constexpr double kMaxTopWeight = 16;
+/// What they keep. In overload.toml it serves a tenth of the second class, and 0.4 costs the top
+/// class 0.4 to 0.7 points and causes late answers.
+constexpr double kMinFactor = 0.1;
 constexpr int kMinCreditCount = 32;
 
 }  // namespace
@@ -43,7 +46,8 @@ void CreditPool::update_limits(MonotonicTime now, const Load& load) {
       std::max(load.cpu_shortage - kSaturatedShortage, 0.0) / (1 - kSaturatedShortage);
   const double reserved_count = (kMaxTopWeight - 1) * saturation *
                                 static_cast<double>(count_held_credits(load.top_criticality));
-  lower_limit_ = static_cast<std::size_t>(std::max((factor * count) - reserved_count, 0.0));
+  lower_limit_ =
+      static_cast<std::size_t>(std::max((factor * count) - reserved_count, kMinFactor * count));
 }
 
 Credits CreditPool::take_credits(Criticality criticality, std::size_t count) {

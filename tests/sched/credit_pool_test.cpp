@@ -31,11 +31,11 @@ TEST_F(CreditPoolTest, SlackAddsCreditsOnlyWithoutACpuShortage) {
   EXPECT_EQ(compute_limit(4us, 1, 1), compute_limit(4us, 1));
 }
 
-TEST_F(CreditPoolTest, OnSaturatedCpusABusyTopClassLeavesNothingToTheOthers) {
+TEST_F(CreditPoolTest, OnSaturatedCpusABusyTopClassLeavesATenthToTheOthers) {
   const std::size_t limit = compute_limit(4us, 0.5);
   pool.take_credits(kMaxCriticality, 40);
   EXPECT_EQ(compute_limit(4us, 0.5), limit);
-  EXPECT_EQ(compute_limit(4us, 1), 0);
+  EXPECT_EQ(compute_limit(4us, 1), compute_limit(4us, 0, 1) / 20);
   EXPECT_TRUE(pool.has_free_credit(kMaxCriticality, true, 0));
 }
 
