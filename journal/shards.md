@@ -66,13 +66,13 @@ Between different clients of a site with several shards, real-time order holds w
 A test on real processes added a shard to a stopped site. The first shard refused its directory, but the new one served an empty table and acknowledged writes. A shard that has never
 served now waits for an answer from the first one.
 
-After those fixes, 3,000 new seeds with shards in ten variants had no safety violation. Four missed a timing check:
+After those fixes, 6,600 new runs with shards in ten variants had no safety violation. Seven missed a timing check:
 
 | Seeds | Miss |
 |---|---|
-| 2 | A handoff at the first contact with a shard is reported as unknown without a fault. That is known with one shard, and there are more such pairs now. |
+| 4 | A handoff is reported as unknown without a fault. In an earlier seed that was traced, it was the first contact with its shard. That is known with one shard, and there are more such pairs now. |
 | 1 | Late locks. Probably a witness that had restarted as a whole awaited a neighbor that was down. Each shard of a neighbor can now cause that wait. |
-| 1 | A late lock after two faults; not traced. |
+| 2 | Late locks after two or more faults; not traced. |
 
 Another run failed the check of real-time order after both followers of a site had lost power. The leaders were elected again, and their timestamps led by 69 ms, which is within the
 documented bound after a failover. The check had recognized a failover only by a fault of a leader; it now also counts the loss of a majority.
@@ -88,7 +88,9 @@ documented bound after a failover. The check had recognized a failover only by a
 | 4, with split keys | 50,000 | 100% | 100% |
 | 4, with split keys | 72,500 | 82.9% | 55.8% |
 
-So four shards carry at least 3.3 times the actions in simulated time. On real processes, one run each at 038edb19, hub.toml passed at 62,500 actions/s with 4 shards and at 100,000 with 8.
+With 38,000 sensors at the hub, few actions and `--work-cost-us 16`, one shard passed at 190,000 readings/s and failed at 247,000; four passed at 760,000, the highest rate tried.
+
+So in simulated time, the highest rates that four shards passed are 3.3 times the actions and 4 times the readings. On real processes, one run each at 038edb19, hub.toml passed at 62,500 actions/s with 4 shards and at 100,000 with 8.
 At 250,000 the three upper classes had 99.9% or more, the lowest 75% and the checks 73%, on 15 of 26 cores.
 
 **Wrong guess:** that the five other sites, which each vote on half of the actions with one thread, were that limit. At b72f5818, two shards at each of them made it worse: 57% in the third class instead of 92%, with
