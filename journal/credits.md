@@ -61,19 +61,22 @@ triples its election timeout while it waits too. `load-policy.md` dropped such a
 The lowest class of `contended_hosts` was refused although the thread was not full. A lower class holds its credit for the whole 32 ms, so an estimate that is a little high caps its rate.
 The limit now doubles while polls finish their work. In the simulator that changes nothing beyond the spread (89.0 and 89.9%), because its hot site is saturated.
 
-**That was not enough.** With the longer timeout, `overload` had 99.76% and 48.5%, a top p99 of 85 ms and 69 late answers. On CPUs that the kernel shares among all nodes, whatever the second class
-gets makes the top class wait for one, in queues that no priority of ours orders. The top class comes first, so its credits again count up to 16 times in a full shortage, and the second class's goal is missed.
+**That was not enough.** On CPUs that the kernel shares among all nodes, whatever the second class gets makes the top class wait for one, in queues that no priority of ours orders. The late answers came
+in bursts, without an election. Each cell lists single runs with the longer timeout, in % on time from the top class down:
 
-| The lower classes' share of the credits in a full shortage | `overload`: top class, second class | Late answers | 18 sites, from the top class down | Late answers |
+| The lower classes' credits in a full shortage | `overload` | Late answers | 18 sites | Late answers |
 |---|---|---|---|---|
-| 0.75 | 99.76, 48.5; 99.05, 36 | 69; 250 | 99.5, 98.6, 98, 91 (before the longer timeout) | 126 |
-| 0.4 | 99.30, 29; 99.64, 35 | 68; 26, without an election | | |
+| 0.75 of the estimate | 99.76, 48.5; 99.05, 36 | 69; 250 | | |
+| 0.4 | 99.30, 29; 99.64, 35 | 68; 26 | | |
 | **0.1** | 100, 11.5; 99.992, 10.4 | None | 100, 89, 16, 11 | None |
+| 0.75, less 15 for each credit of the top class | 99.19, 17 | 23 | | |
+| That, only as the CPUs go from 70 to 90% busy | 98.54, 22 | 65 | 99.994, 99.8, 99.9, 88 | 1 |
+| The same with 5 for each credit | 98.44, 32 | 1,261 | | |
 
-They keep that tenth beside a busy top class. The weight stays so that they keep 0.75 while it is idle; that combination has not been timed.
+The top class comes first, so I kept 0.1. It misses the second class's 50%, and still sheds on 18 sites while cores idle. `contended_hosts` had 99.80, 99.5, 99.6 and 99.2% with it.
 
-`hub` on 8 shards at 250,000/s had also fallen from 100, 99.9, 100, 75% to 99.99, 99.9, 92, 11%, on fewer cores. On a server an action takes fewer units than the simulator's 18, so 12 is no low estimate there.
-The lower classes now have at least 1.5 times the estimate, which is the column of 8 units above.
+**Wrong guess:** the old weight of the top class would restore the old result. The last three rows also had 1.5 times the credits without a shortage, and I did not measure the two apart.
+That factor was meant for `hub` on 8 shards at 250,000/s, which had fallen from 100, 99.9, 100, 75% to 99.99, 99.9, 92, 11% with the first credits. It gave 99.72, 98, 92, 21% under 3% steal, so I removed it. That loss is unexplained.
 
 ## Programs that cost more
 

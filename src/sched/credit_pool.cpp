@@ -11,17 +11,10 @@ namespace {
 /// A ready task shows that the thread is behind, whatever the estimate says.
 constexpr std::size_t kCreditsPerTask = 8;
 constexpr double kTopClassFactor = 2;
-/// The lower classes' limit as a multiple of the estimate: while the thread is behind, and in a
-/// full CPU shortage. While it keeps up, they have the top class's.
-constexpr double kBusyFactor = 1.5;
-constexpr double kShortageFactor = 0.75;
-/// From this CPU shortage to 1, a credit of the top class counts up to kMaxTopWeight times against
-/// the lower classes. They would fill the CPUs until it waits for one: journal/credits.md.
-constexpr double kSaturatedShortage = 0.8;
-constexpr double kMaxTopWeight = 16;
-/// What they keep. In overload.toml it serves a tenth of the second class, and 0.4 costs the top
-/// class 0.4 to 0.7 points and causes late answers.
-constexpr double kMinFactor = 0.1;
+/// The share of the lower classes' credits that a full CPU shortage removes. With 0.6,
+/// overload.toml serves three times as much of its second class, but its top class then waits for
+/// CPUs and answers are late: journal/credits.md.
+constexpr double kShortageFactor = 0.9;
 constexpr int kMinCreditCount = 32;
 
 }  // namespace
@@ -40,14 +33,8 @@ void CreditPool::update_limits(MonotonicTime now, const Load& load) {
   const auto count = static_cast<double>(kLifetime / credit_time_);
   top_limit_ = static_cast<std::size_t>(kTopClassFactor * count);
   // A thread that keeps up shows that its transactions cost less than the estimate.
-  const double factor = std::lerp(std::lerp(kBusyFactor, kTopClassFactor, load.slack),
-                                  kShortageFactor, load.cpu_shortage);
-  const double saturation =
-      std::max(load.cpu_shortage - kSaturatedShortage, 0.0) / (1 - kSaturatedShortage);
-  const double reserved_count = (kMaxTopWeight - 1) * saturation *
-                                static_cast<double>(count_held_credits(load.top_criticality));
-  lower_limit_ =
-      static_cast<std::size_t>(std::max((factor * count) - reserved_count, kMinFactor * count));
+  const double factor = std::lerp(1 + load.slack, 1 - kShortageFactor, load.cpu_shortage);
+  lower_limit_ = static_cast<std::size_t>(factor * count);
 }
 
 Credits CreditPool::take_credits(Criticality criticality, std::size_t count) {

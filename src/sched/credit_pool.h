@@ -33,7 +33,6 @@ class CreditPool {
     double slack = 0;
     /// See Network::get_cpu_shortage().
     double cpu_shortage = 0;
-    Criticality top_criticality = kMaxCriticality;
   };
 
   void update_limits(MonotonicTime now, const Load& load);

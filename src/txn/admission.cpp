@@ -140,8 +140,7 @@ void Admission::update_policy(const sched::PollBudget& budget) {
   const double shortage = context_.node.network.get_cpu_shortage();
   const sched::AdmissionLevel contact_level = context_.router.get_max_admission_level();
   const Criticality top = queue.get_top_criticality();
-  credits_.update_limits(now,
-                         {budget.get_work_cost(), budget.get_slack(), shortage, get_rank(top)});
+  credits_.update_limits(now, {budget.get_work_cost(), budget.get_slack(), shortage});
   const Criticality shed_rank =
       get_rank(std::min(contact_level_.update_level(contact_level, now), top));
   min_rank_ = shortage > kMaxIndependentShortage ? shed_rank : 0;

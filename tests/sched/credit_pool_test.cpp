@@ -22,21 +22,13 @@ struct CreditPoolTest : testing::Test {
 TEST_F(CreditPoolTest, LimitFollowsTheCostAndTheCpuShortageDownToAFloor) {
   const std::size_t limit = compute_limit(4us, 0);
   EXPECT_EQ(compute_limit(8us, 0), limit / 2);
-  EXPECT_LT(compute_limit(4us, 1), limit);
+  EXPECT_EQ(compute_limit(4us, 1), limit / 10);
   EXPECT_GT(compute_limit(1s, 1), 0);
 }
 
 TEST_F(CreditPoolTest, SlackAddsCreditsOnlyWithoutACpuShortage) {
-  EXPECT_EQ(compute_limit(4us, 0, 1), compute_limit(4us, 0) * 4 / 3);
+  EXPECT_EQ(compute_limit(4us, 0, 1), 2 * compute_limit(4us, 0));
   EXPECT_EQ(compute_limit(4us, 1, 1), compute_limit(4us, 1));
-}
-
-TEST_F(CreditPoolTest, OnSaturatedCpusABusyTopClassLeavesATenthToTheOthers) {
-  const std::size_t limit = compute_limit(4us, 0.5);
-  pool.take_credits(kMaxCriticality, 40);
-  EXPECT_EQ(compute_limit(4us, 0.5), limit);
-  EXPECT_EQ(compute_limit(4us, 1), compute_limit(4us, 0, 1) / 20);
-  EXPECT_TRUE(pool.has_free_credit(kMaxCriticality, true, 0));
 }
 
 TEST_F(CreditPoolTest, LessCriticalWorkTakesNoCreditFromMoreCriticalWork) {
