@@ -1,6 +1,8 @@
 // Finds the rules whose failed children could not be retried: program/retry_shape.h.
 #pragma once
 
+#include <span>
+
 #include "sql/catalog_builder.h"
 
 namespace firmdb::sql {

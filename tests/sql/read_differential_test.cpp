@@ -51,8 +51,8 @@ const Grammar kGrammar = {
       "SELECT n INTO v FROM label WHERE site = @s AND tag IN ('b', 'a') AND id = @k;",
       "SELECT sum(f.mw * p.id) INTO v FROM plan p @j flow f ON @o WHERE p.site = @s;",
       "SELECT count(f.line) + sum(l.n) INTO v FROM plan p @j flow f ON @o @l WHERE p.site = @s;",
-      "SELECT sum((SELECT mw FROM flow WHERE site = p.far AND line = p.line)) INTO v "
-      "FROM plan p WHERE site = @s;"}},
+      ("SELECT sum((SELECT mw FROM flow WHERE site = p.far AND line = p.line)) INTO v "
+       "FROM plan p WHERE site = @s;")}},
     {'t',
      {"@q @r", "@q @r", "@q @r", "IF v > 10 THEN @q END IF; @r",
       "UPDATE plan SET line = line + 1 WHERE site = @s AND id = @k;",
