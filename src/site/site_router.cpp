@@ -94,7 +94,7 @@ void SiteRouter::send_envelope(ShardId shard, SendOptions options, bool is_for_a
   transmit_envelope(shard, options, false);
   if (is_for_all_replicas) {
     hedge_envelope(shard, options, is_completion);
-  } else if (is_completion && needs_relay(shard, false)) {
+  } else if (is_completion && lacks_direct_link(shard)) {
     relay_envelope(shard, options.priority, options.deduplication_key);
   }
 }
@@ -230,6 +230,7 @@ bool SiteRouter::observe_envelope(NodeId sender, const Envelope& envelope) {
     return false;
   }
   peer.last_heard_at = node_.now.monotonic;
+  peer.is_known_only_by_relay = false;
   // A follower keeps these too, so that its first control points as a leader are no earlier.
   if (heartbeat != nullptr) {
     peer.recovery_partner = heartbeat->recovery_partner;

@@ -194,6 +194,8 @@ class SiteRouter {
     state::Term term{};
     ReplicaIndex leader = 0;
     bool is_contact = false;
+    /// Its leader has been heard, but never directly.
+    bool is_known_only_by_relay = false;
     bool is_reachable = true;
     sched::AdmissionLevel admission_level = 0;
     sched::AdmissionLevel link_level = 0;
@@ -318,6 +320,7 @@ class SiteRouter {
   // site_router_relay.cpp
   /// The longer unexplained silence of the two directions of the link to `shard`.
   [[nodiscard]] Duration get_link_silence(ShardId shard) const;
+  [[nodiscard]] bool lacks_direct_link(ShardId shard) const;
   /// Copies and relays `envelope_`, which is near its deadline, or keeps it for poll_relays().
   void hedge_envelope(ShardId shard, const SendOptions& options, bool is_completion);
   /// True if the HedgeBudget allows the relays and the missing follower copies of one message.

@@ -96,6 +96,11 @@ bool SiteRouter::needs_relay(ShardId shard, bool is_near_deadline) const {
   return get_link_silence(shard) >= (is_near_deadline ? kMaxBusySilence : kMaxLiveSilence);
 }
 
+// A relayed message can overtake the handshake of a first contact, and so must its reply.
+bool SiteRouter::lacks_direct_link(ShardId shard) const {
+  return needs_relay(shard, false) || peers_[shard].is_known_only_by_relay;
+}
+
 // A silent link can also mean a failed leader, whose successor needs the message just as soon.
 void SiteRouter::copy_to_followers(ShardId shard, const SendOptions& options) {
   for (const ReplicaIndex replica : get_voters(shard)) {
@@ -128,7 +133,7 @@ void SiteRouter::hedge_envelope(ShardId shard, const SendOptions& options, bool 
   if (is_suspected && !is_copied) {
     copy_to_followers(shard, options);
   }
-  if (is_suspected || needs_relay(shard, false) ||
+  if (is_suspected || lacks_direct_link(shard) ||
       (is_speculative && hedge_budget_.try_spend_tokens(kRelayMessageCount, base_suspicion))) {
     relay_envelope(shard, options.priority, options.deduplication_key);
   } else if (envelope_.size() <= kMaxUnrelayedBytes) {
@@ -370,11 +375,13 @@ std::optional<Envelope> SiteRouter::handle_relayed(NodeId sender, const Relayed&
   const RelayedId id{source, envelope->term, relayed.sequence};
   const std::size_t index =
       (relayed.sequence + (std::size_t{to_number(source)} * 97)) % relayed_ids_.size();
+  Peer& peer = peers_[source];
+  peer.is_known_only_by_relay = peer.is_known_only_by_relay || peer.term == state::Term{};
   if (!accept_envelope(source, *envelope) || std::exchange(relayed_ids_[index], id) == id ||
       !observe_term(relayed.source, envelope->term)) {
     return std::nullopt;
   }
-  peers_[source].reported_silence = exclude_own_stall(source, relayed.silence);
+  peer.reported_silence = exclude_own_stall(source, relayed.silence);
   return envelope;
 }
 
