@@ -63,7 +63,7 @@ class MissesTest(BrowserTestCase):
             const { renderHealth } = await import("./health.js");
             const state = await (await fetch("api/state")).json();
             state.sites.forEach((site, index) => {
-                Object.assign(site, { leader: 0, nodes: [{ admission_level: 4 * index }] });
+                Object.assign(site, { leader: 0, admission_level: 4 * index });
             });
             renderHealth({ ...state, health: "healthy", history: [] });
             return [window.health.textContent, window.warnings.firstChild.textContent]""")
