@@ -118,3 +118,17 @@ The top class had been losing its time in the readings' backlog, so running fewe
   sends overdue heartbeats between batches.
 - Restarts keep their own budget.
 - `hub` commits about 4,700 top-class actions a second on a simulated shard that serves 11,000 without the other classes' refusals and the readings.
+
+## The final policy against the one with a weight
+
+These alternated on one quiet machine. The weighted policy lets each credit of the top class count up to 16 times against the others as the CPUs saturate, with the same floor of a tenth.
+
+| | A tenth in a full shortage (kept) | Weighted |
+|---|---|---|
+| `overload`: top and second class in %, late answers | 99.991, 13.2, 0; 99.377, 12.7, 43 | 98.841, 24.3, 31; 99.893, 26.4, 3 |
+| `contended_hosts`: top and lowest class, late answers and locks | 99.861, 99.6, 3 | 99.854, 99.4, 8 |
+| `hub` on 8 shards at 175,000/s: lowest class, checks | 96.8, 81.5 | 94.6, 86.5 |
+
+So the kept policy also has late answers under overload, in one of four runs. The policy before credits had none in three, with 1.2% of the second class. The cause of those bursts is not known.
+
+Two promises lost their tests with the mechanisms that credits replaced: that a short or recurring stall sheds nothing, and the level that a site announces to the others.

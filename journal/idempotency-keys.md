@@ -96,3 +96,14 @@ children had to fit the budget at its commit. They now take 34 MiB. A check at a
 
 `firmdb-sim --variant retries --seeds 2000001..2020000` at a385aa19 broke none of the five rules and no safety check. 30 seeds failed a timing check: `P2.notice_in_time`, whose fix came later
 (`bugs/handoff_notice_late.md`), or, twice, `P2.locks_released`, which was not traced.
+
+## Open: a probe whose only child is another procedure, at a site that is down
+
+A check that selects a second stage while the overload lasts, and one that clears an alarm after it, have the same shape and the same history. They differ only in whether the failed child would have written.
+
+| Option | Why it was not built |
+|---|---|
+| Such a probe ends nothing | The alarm's rule then misses every later overload while an unrelated site is down |
+| The episode ends when the check no longer selects a written procedure | It is independent of faults, but a load that moves between two stages then sheds again without any fault |
+| A child that writes unconditionally counts as a write | It is an inference again, and `UPDATE ... AND is_closed` defeats it |
+| `CREATE RULE` rejects a rule without a condition whose check selects between procedures | It is the only option with no wrong action, and it breaks documented programs such as the alarm's. It is the one to take if the case must go |

@@ -9,3 +9,4 @@
   for its writes and a further round trip, so it would lose trips that a relayed handoff commits.
 - **Tests:** `engine.HandoffNoticeTest`, whose disabled case the script `rules_first_contact_reports_unknown` runs as an expected failure.
 - **Cost:** None.
+- **Narrowed:** In seed 2 of the membership variant, the handoff arrived through a relay and its reply waited for the handshake. A reply to a shard that is known only through relays is now relayed too. A handoff that needs the handshake itself still gets the notice.

@@ -77,5 +77,17 @@ TEST_F(QueueExpiryTest, ShedTransactionThatExpiresInTheQueueIsRefused) {
   EXPECT_LT(last_call.get_latency(), 3ms);
 }
 
+// The backlog is still young, so the call waits.
+TEST_F(QueueExpiryTest, ShedTransactionWithAShortTimeoutIsRefusedAfterItsWait) {
+  faults.slow_cpus(cluster.list_replicas(0), 30us, 500ms);
+  for (int count = 0; count < 400; ++count) {
+    submit_call(0, "shed_pair", {0, -1}, {500ms, kMaxCriticality});
+  }
+  run_for(2ms);
+  const Submission call = submit_call(0, "shed_pair", {0, -1}, {22ms, 1});
+  EXPECT_THAT(wait_for_answer(call), ends_with(Status::kRefused, Reason::kOverload));
+  EXPECT_GT(call.get_latency(), 5ms);
+}
+
 }  // namespace
 }  // namespace firmdb::sim

@@ -31,6 +31,14 @@ TEST_F(CreditPoolTest, SlackAddsCreditsOnlyWithoutACpuShortage) {
   EXPECT_EQ(compute_limit(4us, 1, 1), compute_limit(4us, 1));
 }
 
+TEST_F(CreditPoolTest, TopClassKeepsItsCreditsInACpuShortage) {
+  const std::size_t limit = compute_limit(4us, 0);
+  compute_limit(4us, 1);
+  pool.take_credits(kMaxCriticality, limit);
+  EXPECT_TRUE(pool.has_free_credit(kMaxCriticality, true, 0));
+  EXPECT_FALSE(pool.has_free_credit(kMaxCriticality - 1, false, 0));
+}
+
 TEST_F(CreditPoolTest, LessCriticalWorkTakesNoCreditFromMoreCriticalWork) {
   Credits credits = pool.take_credits(5, pool.get_limit());
   EXPECT_FALSE(pool.has_free_credit(4, false, 0));
