@@ -138,3 +138,8 @@ The last sites were the three hot ones, whose machines stalled 4 to 10% of the t
 
 **The answer.** On one machine the typical action is within 15% of its limit, and the tail is the gap. Here the typical action takes twice the bare commit, because each hop costs over 1 ms and each majority write 3 to 4.
 So the sequential hops and log writes matter more than `contended_hosts` shows. The lowest class was shed as `overload` while the median leader waited 43% of the time.
+
+## The next question for separate machines
+
+`growth` had the largest gap at 974354f: 77.3% against a limit of 99.7%, with half of its misses refused before they were tried. Credits and the reserve have replaced what refused them. What share is on time now, and what are the
+remaining misses? Only 96 machines can run that load, and two runs on them answer it.
