@@ -429,6 +429,8 @@ class Core final : public ClientCore {
         homes_.get_transactions(message.id).handle_answer(term, message);
       } else if constexpr (std::is_same_v<Message, protocol::StatementReply>) {
         homes_.get_transactions(message.id).handle_statement_reply(term, message);
+      } else if constexpr (std::is_same_v<Message, protocol::Backlog>) {
+        homes_.get_transactions(message.id).handle_backlog(message);
       } else if constexpr (std::is_same_v<Message, protocol::StreamBatch>) {
         context_.observe_timestamp(message.clock);
         streams_.handle_batch(shard, session, message);

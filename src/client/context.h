@@ -48,6 +48,7 @@ class Context {
   /// Counts one more outstanding operation at `shard`, or returns the reason to refuse it.
   std::optional<Error> admit_operation(ShardId shard);
   void release_operation() { --outstanding_count_; }
+  [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
   void set_closed() { is_closed_ = true; }
 
   /// Stores `message` in `request` as a protocol::Request, unless it is too large.

@@ -1,9 +1,12 @@
 #include "client/transaction_table.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <tuple>
+
+#include "sched/load_policy.h"
 
 namespace firmdb::client {
 namespace {
@@ -19,12 +22,11 @@ constexpr Duration kSilentSiteExpiryDelay = 11ms;
 /// After the deadline the answer exists, so a lost one is requested again at this interval.
 constexpr Duration kOverdueResendInterval = 6ms;
 
-/// After the home site refuses a criticality for overload, the client does so by itself for this
-/// long, so that retries cost the site nothing.
-constexpr Duration kSheddingPeriod = 10ms;
-/// Then it sends only a few requests until their refusals can have arrived.
-constexpr Duration kProbingPeriod = 5ms;
-constexpr std::size_t kMaxProbeCount = 16;
+/// A window's limit also grows between answers.
+constexpr Duration kReleaseInterval = 1ms;
+/// Beyond this share of max_outstanding_requests, a new waiter displaces the oldest of its window.
+constexpr double kMinWaiterShare = 0.25;
+constexpr double kWaiterSharePerCriticality = 1.0 / 32;
 
 TransactionResult make_result(TransactionId id, Status status, Error error) {
   return {id, {.status = status, .error = std::move(error)}};
@@ -62,10 +64,6 @@ TransactionTable::Entry* TransactionTable::add_entry(const TransactionTicket& ti
       ticket.has_site_time ? check_ticket(ticket, context_.get_time(), session_.get_min_timeout())
                            : session_.make_unreachable_error();
   const MonotonicTime now = context_.get_time();
-  if (!error && ticket.criticality <= shed_criticality_ && now < shedding_until_ + kProbingPeriod &&
-      (now < shedding_until_ || ++probe_count_ > kMaxProbeCount)) {
-    error = {Reason::kOverload};
-  }
   if (!error) {
     error = context_.admit_operation(get_home_shard(ticket.id));
   }
@@ -160,7 +158,77 @@ void TransactionTable::start_step(Entry& entry, ExecuteMode mode, std::string te
                    std::move(*error));
     return;
   }
-  start_request(entry);
+  if (request.step > 0) {
+    start_request(entry);
+    return;
+  }
+  // As at the leader, all statements are one source.
+  const auto source = static_cast<std::uint8_t>(
+      mode == ExecuteMode::kCall ? XXH3_64bits(request.text.data(), request.text.size()) : 0);
+  enter_window(entry, windows_[{request.criticality, source}]);
+}
+
+void TransactionTable::enter_window(Entry& entry, RequestWindow& window) {
+  const MonotonicTime now = context_.get_time();
+  entry.window = &window;
+  if (find_oldest_waiter(window) == nullptr && window.try_take_slot(now)) {
+    start_request(entry);
+    return;
+  }
+  entry.waits_until = now + sched::get_max_wait(entry.ticket.deadline - now);
+  schedule_timer(entry);
+  window.get_waiters().push_back({entry.ticket.id, now});
+  next_release_time_ = std::min(next_release_time_, now + kReleaseInterval);
+  // Waiters leave room for the client's other operations, and for more critical waiters.
+  const double max_share =
+      kMinWaiterShare + (kWaiterSharePerCriticality * entry.ticket.criticality);
+  if (static_cast<double>(context_.get_outstanding_count()) >
+      max_share * static_cast<double>(context_.get_options().max_outstanding_requests)) {
+    expire_entry(*find_oldest_waiter(window));
+  }
+}
+
+void TransactionTable::leave_window(Entry& entry) {
+  RequestWindow* const window = std::exchange(entry.window, nullptr);
+  if (window != nullptr && !std::exchange(entry.waits_until, std::nullopt)) {
+    window->release_slot();
+  }
+}
+
+TransactionTable::Entry* TransactionTable::find_oldest_waiter(RequestWindow& window) {
+  for (auto& waiters = window.get_waiters(); !waiters.empty(); waiters.pop_front()) {
+    if (const auto found = entries_.find(waiters.front().id); found != entries_.end()) {
+      return &found->second;
+    }
+  }
+  return nullptr;
+}
+
+void TransactionTable::release_waiters() {
+  const MonotonicTime now = context_.get_time();
+  next_release_time_ = MonotonicTime::max();
+  for (auto& [key, window] : windows_) {
+    while (find_oldest_waiter(window) != nullptr) {
+      if (!window.try_take_slot(now)) {
+        next_release_time_ = now + kReleaseInterval;
+        break;
+      }
+      if (const auto found = entries_.find(window.take_next_waiter(now)); found != entries_.end()) {
+        found->second.waits_until.reset();
+        start_request(found->second);
+      } else {
+        window.release_slot();
+      }
+    }
+  }
+}
+
+// The other half stays at the leader, so that its thread does not idle.
+void TransactionTable::handle_backlog(const protocol::Backlog& backlog) {
+  if (const auto found = entries_.find(backlog.id);
+      found != entries_.end() && found->second.window != nullptr) {
+    found->second.window->reduce_limit(backlog.waiting_count / 2, context_.get_time());
+  }
 }
 
 void TransactionTable::start_request(Entry& entry) {
@@ -171,6 +239,9 @@ void TransactionTable::start_request(Entry& entry) {
 }
 
 void TransactionTable::send_request(Entry& entry) {
+  if (entry.waits_until) {
+    return;
+  }
   const MonotonicTime now = context_.get_time();
   if (session_.get_leader_term() > entry.sent_term) {
     entry.statements.start_replay();
@@ -221,12 +292,16 @@ void TransactionTable::continue_replay(Entry& entry, const ResultSet& result) {
 MonotonicTime TransactionTable::get_expiry(const Entry& entry) const {
   const MonotonicTime deadline = entry.ticket.deadline;
   return entry.sent_term == protocol::Term{}
-             ? deadline
+             ? entry.waits_until.value_or(deadline)
              : std::clamp(session_.get_silence_deadline(), deadline + kSilentSiteExpiryDelay,
                           deadline + kExpiryDelay);
 }
 
 void TransactionTable::schedule_timer(Entry& entry) {
+  if (entry.waits_until) {
+    timers_.set_timer(entry.ticket.id, entry, *entry.waits_until);
+    return;
+  }
   const MonotonicTime now = context_.get_time();
   timers_.set_timer(
       entry.ticket.id, entry,
@@ -245,13 +320,10 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
     context_.observe_home_timestamp(answer.decision.timestamp);
   }
   if (answer.decision.error.reason == Reason::kOverload &&
-      answer.decision.timeline.attempt_count == 0) {
-    const bool is_shedding = context_.get_time() < shedding_until_;
-    shed_criticality_ = std::max<Criticality>(found->second.ticket.criticality,
-                                              is_shedding ? shed_criticality_ : 0);
-    shedding_until_ = context_.get_time() + kSheddingPeriod;
-    probe_count_ = 0;
+      answer.decision.timeline.attempt_count == 0 && found->second.window != nullptr) {
+    found->second.window->reduce_limit(1, context_.get_time());
   }
+  leave_window(found->second);
   if (answer.decision.status == Status::kRefused && found->second.statements.is_replaying()) {
     answer.decision.status = Status::kAborted;
   }
@@ -289,6 +361,7 @@ void TransactionTable::handle_statement_reply(protocol::Term term,
       reply.step + 1 != entry.step_count) {
     return;
   }
+  leave_window(entry);
   entry.statements.add_statement(std::exchange(entry.request, {}), reply.result);
   const auto callback = std::exchange(entry.statement_callback, nullptr);
   if (entry.final_mode) {
@@ -325,12 +398,17 @@ void TransactionTable::run_timers() {
       schedule_timer(entry);
     }
   }
+  if (next_release_time_ != MonotonicTime::max()) {
+    release_waiters();
+  }
 }
 
 void TransactionTable::expire_entry(const Entry& entry) {
   const TransactionId id = entry.ticket.id;
   if (entry.abridged_decision) {
     finish_locally({id, *entry.abridged_decision});
+  } else if (entry.waits_until) {
+    finish_locally(id, Status::kRefused, {Reason::kOverload});
   } else if (entry.may_commit) {
     finish_locally(id, Status::kOutcomeUnknown,
                    {Reason::kSiteUnreachable,
@@ -350,6 +428,7 @@ void TransactionTable::finish_locally(TransactionId id, Status status, Error err
 
 void TransactionTable::finish_locally(TransactionResult result) {
   auto node = entries_.extract(result.id);
+  leave_window(node.mapped());
   context_.release_operation();
   context_.defer_callback(std::move(node.mapped().statement_callback), result.decision.error);
   context_.defer_callback(std::move(node.mapped().callback), std::move(result));

@@ -4,7 +4,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "client/context.h"
+#include "client/request_window.h"
 #include "client/statement_log.h"
 #include "client/timer_heap.h"
 
@@ -26,12 +29,13 @@ class TransactionTable {
 
   void handle_answer(protocol::Term term, protocol::Answer& answer);
   void handle_statement_reply(protocol::Term term, protocol::StatementReply& reply);
+  void handle_backlog(const protocol::Backlog& backlog);
   /// Sends what the current leader has not been sent, most critical first.
   void resend_requests();
   /// Ends every transaction without sending it again.
   void handle_history_loss();
   void run_timers();
-  MonotonicTime get_next_time() { return timers_.get_next_time(); }
+  MonotonicTime get_next_time() { return std::min(timers_.get_next_time(), next_release_time_); }
   void close();
 
  private:
@@ -54,6 +58,10 @@ class TransactionTable {
     bool may_commit = false;
     /// Reported if the complete answer does not arrive.
     std::unique_ptr<Decision> abridged_decision;
+    /// Set while the first request waits in this window, or holds one of its slots.
+    RequestWindow* window = nullptr;
+    /// Set while it waits. It is refused then.
+    std::optional<MonotonicTime> waits_until;
     Duration resend_interval{};
     MonotonicTime wake_time;
   };
@@ -62,6 +70,13 @@ class TransactionTable {
   /// Returns nullptr if the transaction is refused.
   Entry* add_entry(const TransactionTicket& ticket, Callback<TransactionResult> callback);
   void start_step(Entry& entry, protocol::ExecuteMode mode, std::string text, Row arguments);
+  /// Sends the first request once `window` has a slot for it.
+  void enter_window(Entry& entry, RequestWindow& window);
+  void leave_window(Entry& entry);
+  /// Returns nullptr if no transaction waits in `window`.
+  Entry* find_oldest_waiter(RequestWindow& window);
+  /// Sends the waiting requests that have a slot now.
+  void release_waiters();
   /// Sends the next request at once, and restarts the resend timer.
   void start_request(Entry& entry);
   void send_request(Entry& entry);
@@ -78,10 +93,10 @@ class TransactionTable {
   ShardSession& session_;
   Map entries_;
   TimerHeap<Map> timers_{entries_};
-  /// Until `shedding_until_`, transactions up to this criticality are refused without being sent.
-  Criticality shed_criticality_ = 0;
-  MonotonicTime shedding_until_ = MonotonicTime::min();
-  std::size_t probe_count_ = 0;
+  /// By criticality and a short hash of the procedure's name.
+  std::map<std::pair<Criticality, std::uint8_t>, RequestWindow> windows_;
+  /// MonotonicTime::max() if no transaction waits in a window.
+  MonotonicTime next_release_time_ = MonotonicTime::max();
 };
 
 }  // namespace firmdb::client

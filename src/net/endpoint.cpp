@@ -112,19 +112,20 @@ class Endpoint::Loop {
   // Clients get one batch in each iteration, and more only while no node's datagram waits.
   void drain_socket(Actor& actor) {
     const MonotonicTime end_time = context.refresh_now().monotonic + kMaxDrainTime;
+    const auto send_heartbeats = [&] { send_overdue_heartbeats(actor); };
     for (int count = 0; count < kMaxReceiveBatchCount; ++count) {
       const MonotonicTime start = context.now.monotonic;
-      send_overdue_heartbeats(actor);
-      bool has_more = transport.receive_datagrams(Origin::kNode);
+      send_heartbeats();
+      bool has_more = transport.receive_datagrams(Origin::kNode, send_heartbeats);
       if (count == 0 || !has_more) {
-        has_more = transport.receive_datagrams(Origin::kClient) || has_more;
+        has_more = transport.receive_datagrams(Origin::kClient, send_heartbeats) || has_more;
       }
       const MonotonicTime now = context.refresh_now().monotonic;
       if (now - start < kMaxInputAge && !has_more) {
         break;
       }
       if (count > 0 && now >= end_time) {
-        transport.receive_datagrams(Origin::kNode);
+        transport.receive_datagrams(Origin::kNode, send_heartbeats);
         context.refresh_now();
         break;
       }

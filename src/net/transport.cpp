@@ -47,7 +47,7 @@ void Transport::send_message(PeerId id, ByteView message, SendOptions options, M
                           options.is_urgent ? now : linger_policy_.join_interval(linger, now));
 }
 
-bool Transport::receive_datagrams(Origin origin) {
+bool Transport::receive_datagrams(Origin origin, Hook between_datagrams) {
   DelayQueue* const delay_queue =
       delay_queues_.empty() ? nullptr : &delay_queues_[static_cast<std::size_t>(origin)];
   const MonotonicTime start = context_.now.monotonic;
@@ -59,6 +59,7 @@ bool Transport::receive_datagrams(Origin origin) {
       ++context_.counters.datagrams_rejected;
     } else if (delay_queue == nullptr) {
       handle_datagram(datagram);
+      between_datagrams();
     } else if (!delay_queue->push_datagram(datagram, envelope->location)) {
       ++context_.counters.datagrams_dropped_by_emulation;
     }
@@ -67,13 +68,13 @@ bool Transport::receive_datagrams(Origin origin) {
   MonotonicTime& read_until = read_until_[static_cast<std::size_t>(origin)];
   read_until = has_more ? batch.back().arrived_at : start;
   if (delay_queue != nullptr) {
-    has_more = release_datagrams(*delay_queue) || has_more;
+    has_more = release_datagrams(*delay_queue, between_datagrams) || has_more;
     read_until = std::min(read_until, delay_queue->get_next_time());
   }
   return has_more;
 }
 
-bool Transport::release_datagrams(DelayQueue& queue) {
+bool Transport::release_datagrams(DelayQueue& queue, Hook between_datagrams) {
   const MonotonicTime now = read_monotonic_clock();
   for (std::size_t count = 0; count < UdpSocket::kBatchSize; ++count) {
     const std::optional<ReceivedDatagram> datagram = queue.pop_due_datagram(now);
@@ -81,6 +82,7 @@ bool Transport::release_datagrams(DelayQueue& queue) {
       return false;
     }
     handle_datagram(*datagram);
+    between_datagrams();
   }
   return true;
 }

@@ -2,6 +2,8 @@
 // Loop thread only.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "net/delay_queue.h"
 #include "net/linger_policy.h"
 #include "net/peer_table.h"
@@ -10,11 +12,14 @@ namespace firmdb::net {
 
 class Transport {
  public:
+  using Hook = absl::FunctionRef<void()>;
+
   explicit Transport(LoopContext& context);
 
   void send_message(PeerId id, ByteView message, SendOptions options, MonotonicTime now);
   /// Delivers one batch from the queue of `origin`. Returns true if more datagrams may be ready.
-  bool receive_datagrams(Origin origin);
+  /// A batch can take many milliseconds, so `between_datagrams` runs after each. It may send.
+  bool receive_datagrams(Origin origin, Hook between_datagrams);
   /// Serves the peers that are due by `horizon`.
   void flush_peers(MonotonicTime horizon);
 
@@ -29,7 +34,7 @@ class Transport {
 
  private:
   /// Handles one batch of the due datagrams. Returns true if more may be due.
-  bool release_datagrams(DelayQueue& queue);
+  bool release_datagrams(DelayQueue& queue, Hook between_datagrams);
   void handle_datagram(const ReceivedDatagram& datagram);
   void handle_unknown_record(Peer* peer, const ReceivedDatagram& datagram, SessionId id);
   void handle_reset(Peer& peer);

@@ -207,6 +207,13 @@ struct Answer {
   bool is_abridged = false;
 };
 
+/// Transaction `id` waits for a credit, so the client should send fewer like it.
+struct Backlog {
+  TransactionId id;
+  /// The client's waiting transactions of that procedure and criticality.
+  std::uint32_t waiting_count = 0;
+};
+
 /// Applies a DDL script atomically. Sent to kCatalogSite; answered by DefineReply.
 struct Define {
   RequestId request_id = 0;
@@ -469,9 +476,9 @@ struct Acknowledgement {
 using Request = std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe,
                              Unsubscribe, Scan, GetStatus, TransferLeadership, UpdateCursor,
                              MarkRestored, DescribeSnapshot, RestoreEpisodes, ChangeReplicas>;
-using Reply =
-    std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply, CatalogReply,
-                 OutcomeReply, StreamBatch, ScanReply, StatusReply, Acknowledgement, SnapshotReply>;
+using Reply = std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply,
+                           CatalogReply, OutcomeReply, StreamBatch, ScanReply, StatusReply,
+                           Acknowledgement, SnapshotReply, Backlog>;
 
 /// A whole message; `Body` is Request or Reply.
 template <typename Body>

@@ -67,7 +67,7 @@ bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Ta
   const Criticality criticality = rule.is_shadow ? 0 : evaluate_criticality(rule, cells);
   const MonotonicTime free_at =
       busy_until_[criticality] -
-      txn::Admission::get_max_wait(rule.constant_deadline.value_or(table.valid_for));
+      sched::get_max_wait(rule.constant_deadline.value_or(table.valid_for));
   if (free_at <= now || is_rare_rule(rule.id)) {
     const std::size_t credit_count = program::has_remote_action(rule, cells, context_.get_site())
                                          ? kCreditsPerHandoff
@@ -76,7 +76,7 @@ bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Ta
     for (MonotonicTime& busy_until : std::span(busy_until_).first(criticality + 1)) {
       // Invariant: a storm's effect ends within a second of its last firing.
       busy_until = std::min(std::max(busy_until, now) + cost,
-                            now + txn::Admission::kMaxWaitTime + sched::CreditPool::kEpochLength);
+                            now + sched::kMaxWaitTime + sched::CreditPool::kEpochLength);
     }
     return false;
   }

@@ -1,12 +1,20 @@
 // What protocol code knows about load. LoadController computes it in each poll.
 #pragma once
 
+#include <algorithm>
+
 #include "firmdb/types.h"
 
 namespace firmdb::sched {
 
 /// A queue that is older than this holds a backlog, and not just a batch.
 inline constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(25);
+
+inline constexpr Duration kMaxWaitTime = std::chrono::seconds(1);
+/// How long work with `time_left` waits for a credit.
+constexpr Duration get_max_wait(Duration time_left) {
+  return std::min(time_left / 2, kMaxWaitTime);
+}
 
 /// Work below this criticality is shed. At 0, none is.
 using AdmissionLevel = std::uint8_t;

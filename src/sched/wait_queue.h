@@ -99,6 +99,13 @@ class WaitQueue {
     return min_criticality <= get_max_criticality() ? now - levels_[min_criticality].occupied_since
                                                     : Duration();
   }
+  /// The entries with the criticality and source of entry `id`, or 0 if there is no such entry.
+  [[nodiscard]] std::size_t count_source_entries(const TransactionId& id) const {
+    const auto found = entries_.empty() ? entries_.end() : entries_.find(id);
+    return found != entries_.end()
+               ? levels_[found->second.criticality].sources.at(found->second.source).size()
+               : 0;
+  }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
 
  private:

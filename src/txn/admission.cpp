@@ -73,7 +73,7 @@ void Admission::admit_firing(state::Firing firing, Criticality criticality, Wall
 
 void Admission::await_credit(Waiters::Entry entry, sched::ProgramId program, WallTime deadline) {
   const Instant now = context_.node.now;
-  const Duration max_wait = get_max_wait(deadline - now.wall);
+  const Duration max_wait = sched::get_max_wait(deadline - now.wall);
   entry.queued_at = now.monotonic;
   entry.expires_at = now.monotonic + max_wait;
   Waiters& waiters = uses_background(program) ? background_waiters_ : waiters_;

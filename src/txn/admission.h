@@ -14,8 +14,6 @@ class Execution;
 
 class Admission {
  public:
-  static constexpr Duration kMaxWaitTime = std::chrono::seconds(1);
-
   /// `coordinator` and `execution` are not used during construction.
   Admission(site::LeaderContext& context, Coordinator& coordinator, Execution& execution)
       : context_(context), coordinator_(coordinator), execution_(execution) {}
@@ -48,8 +46,10 @@ class Admission {
   /// Logs and counts the refusal of the rule's firing `id`, which has not started.
   void record_refusal(const TransactionId& id, Criticality criticality, Error error);
 
-  /// How long work with `time_left` waits for a credit.
-  static Duration get_max_wait(Duration time_left) { return std::min(time_left / 2, kMaxWaitTime); }
+  /// The waiting work of the criticality and source of `id`, or 0 if `id` does not wait.
+  [[nodiscard]] std::size_t count_source_waiters(const TransactionId& id) const {
+    return waiters_.count_source_entries(id) + background_waiters_.count_source_entries(id);
+  }
   /// What a new transaction of `program` takes.
   [[nodiscard]] std::size_t count_credits(sched::ProgramId program) const {
     return costs_.get_cost(program).count_credits();

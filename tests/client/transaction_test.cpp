@@ -44,22 +44,51 @@ TEST_F(TransactionTest, DeadlineUsesSiteClock) {
             now_.monotonic.time_since_epoch() + kSiteOffset + 100ms);
 }
 
-TEST_F(TransactionTest, OverloadRefusalIsRepeatedLocallyUpToItsCriticality) {
+TEST_F(TransactionTest, OverloadRefusalDelaysTheNextCallOfItsCriticality) {
   const TransactionId id = submit_call({.timeout = 100ms, .criticality = 5});
   deliver_reply(kFirstLeader, 1,
                 protocol::Answer{id, {.status = Status::kRefused, .error = {Reason::kOverload}}});
   results_.clear();
   take_requests<Execute>();
 
-  advance_time(9ms);
+  submit_call({.timeout = 6ms, .criticality = 5});
   submit_call({.timeout = 100ms, .criticality = 5});
+  advance_time(4ms);
   expect_one_result(Status::kRefused, Reason::kOverload);
   EXPECT_THAT(take_requests<Execute>(), IsEmpty());
   submit_call({.timeout = 100ms, .criticality = 6});
   EXPECT_THAT(take_requests<Execute>(), SizeIs(1));
 
-  advance_time(1ms);
-  submit_call({.timeout = 100ms, .criticality = 5});
+  advance_time(2ms);
+  EXPECT_THAT(take_requests<Execute>(), SizeIs(1));
+}
+
+TEST_F(TransactionTest, BacklogHoldsCallsUntilAnswersOrTimeFreeTheirSlots) {
+  const TransactionOptions options{.timeout = 1s, .criticality = 15};
+  std::vector<TransactionId> ids(6);
+  std::ranges::generate(ids, [&] { return submit_call(options); });
+  take_requests<Execute>();
+  deliver_reply(kFirstLeader, 1, protocol::Backlog{ids.back(), 4});
+  const TransactionId first_waiter = submit_call(options);
+  submit_call(options);
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_THAT(take_requests<Execute>(), IsEmpty());
+    deliver_reply(kFirstLeader, 1, protocol::Answer{ids[index], {.status = Status::kCommitted}});
+  }
+  const auto requests = take_requests<Execute>();
+  ASSERT_THAT(requests, SizeIs(1));
+  EXPECT_EQ(requests[0].message.id, first_waiter);
+  advance_time(5ms);
+  EXPECT_THAT(take_requests<Execute>(), SizeIs(1));
+}
+
+TEST_F(TransactionTest, WaitingCallsLeaveRoomForMoreCriticalOnes) {
+  deliver_reply(kFirstLeader, 1, protocol::Backlog{submit_call(), 2});
+  for (std::size_t index = 0; index < 2 * kMaxOutstandingRequests; ++index) {
+    submit_call();
+  }
+  EXPECT_THAT(take_requests<Execute>(), SizeIs(1));
+  submit_call({.timeout = 100ms, .criticality = 1});
   EXPECT_THAT(take_requests<Execute>(), SizeIs(1));
 }
 
