@@ -9,6 +9,8 @@
 #include "bench/cli/commands.h"
 #include "bench/cli/workload_options.h"
 #include "bench/increments/increments.h"
+#include "bench/overload/overload.h"
+#include "bench/overload/scenarios.h"
 
 namespace firmdb::bench {
 namespace {
@@ -284,6 +286,34 @@ void add_increments_command(CLI::App& program, std::optional<int>& exit_code) {
   });
 }
 
+void add_overload_command(CLI::App& program, std::optional<int>& exit_code) {
+  const auto arguments = std::make_shared<OverloadArguments>();
+  CLI::App& command = *program.add_subcommand(
+      "overload", "Overload each resource of a site, beside critical trips that fit");
+  add_local_cluster_options(command, arguments->cluster);
+  std::vector<std::string> names;
+  std::ranges::transform(list_scenarios(), std::back_inserter(names), &Scenario::name);
+  command.add_option("--rows", arguments->rows, "Rows to run; by default all")
+      ->delimiter(',')
+      ->check(CLI::IsMember(names));
+  command.add_option("--peak", arguments->peak_rate_per_s, "Assumed peak goodput per second")
+      ->check(CLI::Range(1.0, 1e7));
+  command.option_defaults()->always_capture_default();
+  command.add_option("--factors", arguments->factors, "Offered multiples of the peak goodput")
+      ->delimiter(',')
+      ->check(CLI::Range(0.1, 100.0));
+  command.add_option("--step-seconds", arguments->step_seconds, "Measured time of each overload")
+      ->check(CLI::Range(0.1, 60.0));
+  command.add_option("--server-cores", arguments->server_core_count, "CPUs of the nine nodes")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--threads", arguments->thread_count, "Most generator threads")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--seed", arguments->seed, "Seed of the arrivals and the rows");
+  command.callback([arguments, &exit_code] {
+    exit_code = run_overload(*arguments, catch_interrupts(), std::cout) ? kExitPassed : kExitFailed;
+  });
+}
+
 int run_program(int argument_count, char** arguments) {
   CLI::App program("Runs a workload against FirmDB, scores it and checks its history.",
                    "firmdb-bench");
@@ -307,6 +337,7 @@ int run_program(int argument_count, char** arguments) {
   std::optional<int> exit_code;
   add_deployment_commands(program, exit_code);
   add_increments_command(program, exit_code);
+  add_overload_command(program, exit_code);
   return parse_and_run(program, argument_count, arguments, [&] {
     if (exit_code) {
       return *exit_code;

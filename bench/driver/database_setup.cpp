@@ -113,6 +113,16 @@ std::vector<std::vector<TableRows>> split_by_shard(Client& client, std::vector<T
 
 }  // namespace
 
+std::vector<Row> query_rows(Client& client, std::string statement, Row parameters,
+                            Criticality criticality) {
+  return get_or_throw(BlockingClient(client)
+                          .execute_sql(std::move(statement), std::move(parameters),
+                                       {std::chrono::seconds(30), criticality})
+                          .get_result(),
+                      "a statement")
+      .rows;
+}
+
 void install_schema(Client& client, const Workload& workload, const SchemaOptions& options,
                     std::int64_t run_id) {
   const std::vector<CatalogDefinition> definitions = fetch_definitions(client);

@@ -20,6 +20,10 @@ T get_or_throw(Result<T> result, std::string_view operation) {
   return std::get<T>(std::move(result));
 }
 
+/// Runs `statement` with a timeout that suffices on a busy machine.
+std::vector<Row> query_rows(Client& client, std::string statement, Row parameters = {},
+                            Criticality criticality = 0);
+
 /// Atomically replaces the objects of an earlier run, if there was one. Other objects are never
 /// dropped, so a name that is taken is an error. `run_id` is stored in the catalog.
 void install_schema(Client& client, const Workload& workload, const SchemaOptions& options,

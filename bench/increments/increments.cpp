@@ -7,6 +7,7 @@
 
 #include "base/cpu_affinity.h"
 #include "bench/driver/cpu_assignment.h"
+#include "bench/driver/database_setup.h"
 #include "bench/driver/host_usage.h"
 #include "bench/increments/increment_generator.h"
 #include "firmdb/blocking.h"
@@ -19,7 +20,6 @@ using Clock = std::chrono::steady_clock;
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kWarmUpTime = 500ms;
-constexpr TransactionOptions kSetupOptions{.timeout = 30s};
 constexpr std::uint32_t kRowsPerInsert = 1000;
 
 constexpr const char* kDefinitions = R"(
@@ -36,17 +36,6 @@ CREATE PROCEDURE add_and_return(id0 integer, id1 integer, id2 integer, OUT a big
   UPDATE counter SET total = total + 1 WHERE site = 1 AND id = id1 RETURNING total INTO b;
   UPDATE counter SET total = total + 1 WHERE site = 2 AND id = id2 RETURNING total INTO c;
 END $$)";
-
-std::vector<Row> query_rows(Client& client, std::string statement, Row parameters) {
-  Result<ResultSet> result =
-      BlockingClient(client)
-          .execute_sql(std::move(statement), std::move(parameters), kSetupOptions)
-          .get_result();
-  if (const auto* error = std::get_if<Error>(&result)) {
-    throw std::runtime_error(fmt::format("{}: {}", to_string(error->reason), error->message));
-  }
-  return std::move(std::get<ResultSet>(result).rows);
-}
 
 /// The CPU time of the nodes, and the machine's steal time.
 struct Usage {
