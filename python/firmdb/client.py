@@ -131,8 +131,8 @@ class Client:
     def scan_table(self, table: str) -> Iterator[Row]:
         """Yield the rows of all sites as of one timestamp, without a bound on their number.
 
-        The scan fails if a site discards that snapshot: after 10 s without a page, or when its old
-        versions exceed their memory budget.
+        The sites retain that snapshot until the iterator ends or is freed. The scan fails if a
+        site's old versions exceed their memory budget.
         """
         scanner = _native.TableScanner(self._get_native(), table)
         while (rows := scanner.read_page()) is not None:

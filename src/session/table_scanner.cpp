@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <condition_variable>
+#include <mutex>
+
 #include "protocol/client_messages.h"
 #include "session/sql_error.h"
 
@@ -14,8 +17,10 @@ TableScanner::TableScanner(Client& client, std::string table, std::uint32_t tabl
       {.site = client.get_home_site(), .table = table_, .table_id = table_id}));
   timestamp_ = page.timestamp;
   table_id_ = page.table_id;
-  request_page(0, {});
-  renew_snapshot();
+  for (std::size_t site = 0; site < pages_.size(); ++site) {
+    request_page(static_cast<SiteId>(site), {});
+  }
+  renewal_thread_ = std::jthread([this](const std::stop_token& stop) { renew_snapshot(stop); });
 }
 
 void TableScanner::request_page(SiteId site, std::string start_key) {
@@ -24,19 +29,23 @@ void TableScanner::request_page(SiteId site, std::string start_key) {
                      pages_[site].get_callback());
 }
 
-void TableScanner::renew_snapshot() {
-  for (SiteId site = site_ + 1; site < client_.get_site_count(); ++site) {
-    request_page(site, {});
+void TableScanner::renew_snapshot(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  while (!stopped.wait_for(lock, stop, protocol::kScanRetention / 4,
+                           [&] { return stop.stop_requested(); })) {
+    for (std::size_t site = site_; site < pages_.size(); ++site) {
+      // read_page() reports any error that lasts.
+      client_.scan_table({static_cast<SiteId>(site), table_, timestamp_, {}, table_id_},
+                         [](auto&&) {});
+    }
   }
-  renewal_time_ = std::chrono::steady_clock::now() + protocol::kScanRetention / 4;
 }
 
 std::optional<std::vector<Row>> TableScanner::read_page() {
   if (site_ == pages_.size()) {
     return std::nullopt;
-  }
-  if (std::chrono::steady_clock::now() >= renewal_time_) {
-    renew_snapshot();
   }
   ScanPage page = get_or_throw(pages_[site_].wait_for_result());
   if (page.site_count > pages_.size()) {

@@ -1,6 +1,9 @@
 // Reads a table's rows at all sites as of one timestamp. Methods block, and throw SqlError.
 #pragma once
 
+#include <atomic>
+#include <thread>
+
 #include "firmdb/blocking.h"
 
 namespace firmdb::session {
@@ -11,24 +14,23 @@ class TableScanner {
   /// have.
   TableScanner(Client& client, std::string table, std::uint32_t table_id = 0);
 
-  /// Returns the next rows in site order, then key order within a shard; nullopt at the end. A
-  /// caller that pauses for longer than protocol::kScanRetention may get an error, but never
-  /// inconsistent rows.
+  /// Returns the next rows in site order, then key order within a shard; nullopt at the end.
+  /// The caller may pause for any time, since a thread renews the snapshot.
   std::optional<std::vector<Row>> read_page();
 
  private:
   void request_page(SiteId site, std::string start_key);
-  /// Requests the first page of each later site, which makes it retain the snapshot.
-  void renew_snapshot();
+  /// Periodically requests a page of each unfinished site, which makes it retain the snapshot.
+  void renew_snapshot(const std::stop_token& stop);
 
   Client& client_;
   std::string table_;
   std::uint32_t table_id_ = 0;
   Timestamp timestamp_{};
-  SiteId site_ = 0;
+  std::atomic<SiteId> site_ = 0;
   /// The next page of each site.
   std::vector<Future<Result<ScanPage>>> pages_;
-  std::chrono::steady_clock::time_point renewal_time_;
+  std::jthread renewal_thread_;
 };
 
 }  // namespace firmdb::session

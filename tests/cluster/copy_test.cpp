@@ -2,11 +2,14 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <thread>
 
 #include "program/time_text.h"
+#include "protocol/client_messages.h"
 #include "session/catalog_cache.h"
 #include "session/copy_from.h"
 #include "session/sql_error.h"
+#include "session/table_scanner.h"
 #include "tests/support/cluster_fixture.h"
 
 namespace firmdb::test_support {
@@ -39,6 +42,32 @@ TEST_F(CopyTest, RepeatsBatchesThatAreRefusedForOverload) {
   session::CopyLoader loader(*client, *table, {}, make_item_data(kRowCount));
   EXPECT_EQ(loader.insert_in_batches({.timeout = std::chrono::seconds(20)}), kRowCount);
   EXPECT_EQ(query_integer("SELECT count(*) FROM item"), kRowCount);
+}
+
+TEST_F(CopyTest, ScanKeepsItsSnapshotWhileItsReaderPauses) {
+  constexpr std::size_t kRowCount = 2000;
+  start_cluster(make_test_config(1, 1));
+  apply_definitions(
+      "CREATE TABLE note (site int, id int, body text, PRIMARY KEY (site, id)) "
+      "WITH (site_column = site)");
+  for (std::size_t id = 0; id < kRowCount; id += 500) {
+    commit_statement(fmt::format(
+        "DO $$ BEGIN FOR id IN {}..{} LOOP INSERT INTO note VALUES (0, id, repeat('x', 1000)); "
+        "END LOOP; END $$",
+        id, id + 499));
+  }
+  session::TableScanner scanner(get_client(), "note");
+  std::vector<Row> rows = scanner.read_page().value();
+  ASSERT_LT(rows.size(), kRowCount / 2);
+  for (Duration pause{}; pause < protocol::kScanRetention + 2s; pause += 200ms) {
+    commit_statement("UPDATE note SET body = 'y' WHERE site = 0 AND id = 1999");
+    std::this_thread::sleep_for(200ms);
+  }
+  while (const auto page = scanner.read_page()) {
+    rows.insert(rows.end(), page->begin(), page->end());
+  }
+  ASSERT_EQ(rows.size(), kRowCount);
+  EXPECT_EQ(std::get<std::string>(rows.back()[2]).size(), 1000U);
 }
 
 TEST_F(CopyTest, RejectsAnOversizedRowOfSomeColumnsBeforeItLoadsAny) {
