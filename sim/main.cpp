@@ -12,10 +12,10 @@ namespace {
 constexpr int kUsageExitCode = 2;
 constexpr std::size_t kMaxPrintedViolations = 3;
 /// Indexed by Variant.
-constexpr std::array kVariantNames{"standard",          "dense_faults",       "full_blocks",
-                                   "contended_guards",  "protection_schemes", "partitions",
-                                   "one_fault",         "two_faults",         "retries",
-                                   "sensor_retirement", "speculative_guards", "membership"};
+constexpr std::array kVariantNames{
+    "standard",           "dense_faults", "full_blocks", "contended_guards", "protection_schemes",
+    "partitions",         "one_fault",    "two_faults",  "retries",          "sensor_retirement",
+    "speculative_guards", "membership",   "upgrade"};
 
 struct CommandOptions {
   std::string seeds;

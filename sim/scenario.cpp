@@ -273,6 +273,9 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     use_speculative_guards(random, scenario);
   } else if (variant == Variant::kMembership) {
     use_spare_nodes(scenario.cluster);
+  } else if (variant == Variant::kUpgrade) {
+    scenario.has_upgrade = true;
+    scenario.cluster.next_version_ratio = random.draw_choice({0.0, 0.7, 1.0});
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {

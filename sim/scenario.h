@@ -36,6 +36,8 @@ struct Scenario {
   bool has_meters = false;
   /// Adds the rules and operations of sim/model/speculative_rules.h.
   bool has_speculative_rules = false;
+  /// Adds an UpgradeOperator.
+  bool has_upgrade = false;
   /// The `shard_range_size` of each table that has `id` as its shard column.
   std::map<std::string_view, std::int64_t> shard_range_sizes;
 };
@@ -65,6 +67,8 @@ enum class Variant : std::uint8_t {
   kSpeculativeGuards,
   /// Shards change between 3 and 5 voters about every 100 ms, among the seed's faults.
   kMembership,
+  /// Nodes change between this version and the next, and the upgrade is finalized.
+  kUpgrade,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

@@ -47,7 +47,11 @@ SimulationResult Simulation::run() {
       check_overdue_locks(audit, lock_monitor_.get_overdue_locks());
     }
   }
-  SimulationResult result{std::move(findings_.violations), cluster_.collect_counters(),
+  Counters counters = cluster_.collect_counters();
+  const std::uint64_t mismatch_count = counters["firmdb_digest_mismatches_total"];
+  findings_.expect(mismatch_count == 0, "replication.equal_digests", "{} digests differ",
+                   mismatch_count);
+  SimulationResult result{std::move(findings_.violations), std::move(counters),
                           cluster_.get_world().trace.get_hash()};
   for (const auto& [check, count] : findings_.check_counts) {
     result.counters[fmt::format("check:{}", check)] = count;
@@ -138,6 +142,11 @@ void Simulation::start_workloads(WallTime end_time) {
   }
   if (scenario_.cluster.spare_count > 0) {
     membership_operator_.start(end_time);
+  }
+  if (scenario_.has_upgrade) {
+    upgrade_operator_.start(end_time, [this](bool holds, auto check, auto description) {
+      findings_.expect(holds, check, description);
+    });
   }
   fault_generator_.start(end_time);
   lock_monitor_.start();

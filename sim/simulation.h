@@ -3,6 +3,7 @@
 
 #include "sim/checks/lock_monitor.h"
 #include "sim/faults/membership_operator.h"
+#include "sim/faults/upgrade_operator.h"
 #include "sim/scenario.h"
 #include "sim/workloads/actuator.h"
 #include "sim/workloads/meter_workload.h"
@@ -57,6 +58,7 @@ class Simulation {
   FaultInjector injector_;
   FaultGenerator fault_generator_;
   MembershipOperator membership_operator_{cluster_, injector_, clients_};
+  UpgradeOperator upgrade_operator_{cluster_, injector_, clients_};
   LockMonitor lock_monitor_;
   TransactionWorkload transactions_;
   std::deque<SensorWorkload> sensors_;

@@ -89,6 +89,7 @@ bool Simulation::drain_work() {
   };
   if (!expect_progress("progress.membership_change",
                        [this] { return membership_operator_.is_idle(); }) ||
+      !expect_progress("progress.upgrade", [this] { return upgrade_operator_.is_idle(); }) ||
       !expect_progress("progress.definitions", are_definitions_finished) ||
       (!history_.definitions.empty() && !apply_script(make_timer_rule_script(false))) ||
       !expect_progress("progress.locks_released", [this] { return has_idle_leaders(cluster_); })) {

@@ -96,6 +96,11 @@ class SimulatedClient final : public Client {
     run_request(&ClientCore::change_replicas, callback, site, shard_index, std::move(added),
                 std::move(removed));
   }
+  void advance_version(SiteId site, ShardIndex shard_index, std::uint8_t version,
+                       bool should_activate, ErrorCallback callback) override {
+    run_request(&ClientCore::advance_version, callback, site, shard_index, version,
+                should_activate);
+  }
   void mark_restored(SiteId site, Timestamp backup_timestamp, ErrorCallback callback) override {
     run_request(&ClientCore::mark_restored, callback, site, backup_timestamp);
   }

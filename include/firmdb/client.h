@@ -132,6 +132,10 @@ class Client {
   virtual void change_replicas(SiteId site, ShardIndex shard_index, std::vector<std::uint8_t> added,
                                std::vector<std::uint8_t> removed,
                                Callback<std::optional<Error>> callback) = 0;
+  /// For `firmdb upgrade finalize`, which activates a version only when every shard has accepted
+  /// it. A failover can lose the request, so repeat it until NodeStatus::versions shows the change.
+  virtual void advance_version(SiteId site, ShardIndex shard_index, std::uint8_t version,
+                               bool should_activate, Callback<std::optional<Error>> callback) = 0;
   /// These two address the first shard of `site`.
   void get_node_status(SiteId site, std::uint8_t replica, Callback<Result<NodeStatus>> callback) {
     get_shard_status(site, 0, replica, std::move(callback));

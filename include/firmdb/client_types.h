@@ -191,6 +191,15 @@ struct NodeStatus {
     std::vector<std::uint8_t> awaited_replicas;
   };
 
+  /// See docs/operations.md#upgrading.
+  struct Versions {
+    /// The highest that the node's build supports.
+    std::uint8_t supported = 0;
+    /// These two are its shard's, as far as the node has applied the log.
+    std::uint8_t accepted = 0;
+    std::uint8_t active = 0;
+  };
+
   /// "leader", "follower", "candidate", "lagging", "recovering", "learner", "nonmember" or
   /// "rolled_back".
   std::string role;
@@ -208,6 +217,9 @@ struct NodeStatus {
   Membership membership;
   /// Equal among nodes whose cluster files list the same nodes.
   std::uint64_t layout_digest = 0;
+  Versions versions;
+  /// A digest of the node's state has differed from its leader's.
+  bool is_diverged = false;
 };
 
 enum class StreamId : std::uint64_t {};

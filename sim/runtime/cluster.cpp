@@ -51,6 +51,8 @@ Cluster::Cluster(const ClusterOptions& options)
   for (Node& node : nodes_) {
     node.get_process().step_wall_clock(
         world_.random.draw_duration(-options.max_clock_offset, options.max_clock_offset));
+    node.install_binary(options.next_version_ratio > 0 &&
+                        world_.random.draw_boolean(options.next_version_ratio));
     node.start();
   }
 }

@@ -31,6 +31,8 @@ struct ClusterOptions {
   std::vector<ShardIndex> shard_counts;
   /// Further nodes of each shard, which run only while Cluster::set_replicas() lists them.
   ReplicaIndex spare_count = 0;
+  /// The probability that a node first starts with the binary of sim/next_version.
+  double next_version_ratio = 0;
 };
 
 class Cluster {

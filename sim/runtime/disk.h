@@ -30,6 +30,7 @@ struct DiskImage {
   replication::SiteIncarnation site_incarnation = 0;
   bool has_discarded_data = false;
   replication::FileState file_state;
+  ClusterVersion accepted_version = kFirstClusterVersion;
 };
 
 class Disk final : public replication::LogStore {
@@ -64,6 +65,9 @@ class Disk final : public replication::LogStore {
     image_.site_incarnation = incarnation;
   }
   void write_file_state(replication::FileState state) override { image_.file_state = state; }
+  void write_accepted_version(ClusterVersion version) override {
+    image_.accepted_version = std::max(image_.accepted_version, version);
+  }
   void remove_discarded_data() override { image_.has_discarded_data = false; }
   replication::WriteSequence write_term(replication::Term term) override;
   replication::WriteSequence append_entry(replication::LogPosition position,

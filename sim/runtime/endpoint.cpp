@@ -27,6 +27,8 @@ struct Endpoint::Session {
   std::size_t backlog_bytes = 0;
   /// Set while an established session has a rate limit.
   std::shared_ptr<PacketLink> packet_link;
+  /// Set once it is established.
+  std::optional<SessionVersion> version;
 };
 
 struct Endpoint::Message {
@@ -144,6 +146,11 @@ std::optional<Duration> Endpoint::get_round_trip(PeerId peer) const {
          world_.links.get_queue_delay(host_, remote) + world_.links.get_queue_delay(remote, host_);
 }
 
+std::optional<SessionVersion> Endpoint::get_session_version(PeerId peer) const {
+  const auto entry = sessions_.find(peer);
+  return entry != sessions_.end() ? entry->second->version : std::nullopt;
+}
+
 std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {
   if (const PacketLink* link = find_packet_link(peer)) {
     return link->get_backlog_bytes();
@@ -235,6 +242,8 @@ void Endpoint::establish_session(const SessionPointer& session,
   world_.trace.print_event("{} connects to {}", name_, session->remote->name_);
   session->state = Session::State::kEstablished;
   session->remote_session = remote_session;
+  const ClusterVersion peer_version = session->remote->max_version_;
+  session->version = {std::min(max_version_, peer_version), peer_version};
   process_.post_event([session](Actor& actor, Instant now) {
     actor.on_connect(session->peer, session->remote->identity_, now);
   });

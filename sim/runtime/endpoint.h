@@ -28,12 +28,15 @@ class Endpoint final : public Network {
 
   void send_message(PeerId peer, ByteView message, const SendOptions& options) override;
   [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override;
+  [[nodiscard]] std::optional<SessionVersion> get_session_version(PeerId peer) const override;
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId peer) const override;
   [[nodiscard]] Priority get_min_prompt_priority(PeerId peer, Duration max_delay) const override;
   [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
                                             std::size_t max_bytes) const override;
   [[nodiscard]] double get_cpu_shortage() const override { return cpu_shortage_; }
   void set_cpu_shortage(double shortage) { cpu_shortage_ = shortage; }
+  /// For the later sessions.
+  void set_max_version(ClusterVersion version) { max_version_ = version; }
 
   [[nodiscard]] const Host& get_host() const { return host_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -69,6 +72,7 @@ class Endpoint final : public Network {
   std::uint64_t next_client_peer_ = kFirstClientPeer;
   std::uint64_t sent_message_count_ = 0;
   double cpu_shortage_ = 0;
+  ClusterVersion max_version_ = kFirstClusterVersion;
 };
 
 }  // namespace firmdb::sim

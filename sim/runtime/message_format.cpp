@@ -43,6 +43,8 @@ std::string format_message(ByteView message, bool is_from_node) {
       return format_site_message(message);
     case Channel::kForwarded:
       return fmt::format("Forwarded {} bytes", message.size());
+    case Channel::kVersion:
+      return "VersionNotice";
     case Channel::kLinkCheck:
       return "LinkCheck";
     default:

@@ -1,5 +1,6 @@
 #include "sim/runtime/node.h"
 
+#include "sim/next_version/next_shard.h"
 #include "sim/runtime/catalog_memo.h"
 
 namespace firmdb::sim {
@@ -41,7 +42,13 @@ void Node::start() {
   options.topology = world_.topology;
   options.compiler = get_memoizing_compiler();
   options.random_seed = world_.random.draw_bits();
-  shard_ = shard::create_shard(std::move(options), endpoint_, disk_, process_);
+  if (!has_next_version_ && disk_.get_image().accepted_version > options.versions.max) {
+    ++counters_before_restart_["refused_old_binaries"];
+    has_next_version_ = true;
+  }
+  endpoint_.set_max_version(has_next_version_ ? kNextVersions.max : options.versions.max);
+  shard_ = (has_next_version_ ? create_next_shard : shard::create_shard)(
+      std::move(options), endpoint_, disk_, process_);
   process_.start(*shard_, [this] { return shard_->get_work_count(); }, options_.boot_id.empty());
 }
 

@@ -24,6 +24,10 @@ class Node {
   /// Does nothing if the replica is stopped.
   void crash(bool is_power_loss = false);
 
+  /// From the next start on. An old binary that refuses the disk is replaced by the next at once.
+  void install_binary(bool has_next_version) { has_next_version_ = has_next_version; }
+  [[nodiscard]] bool has_next_version() const { return has_next_version_; }
+
   /// Adds the replica's counter metrics, summed over its restarts, to `counters`.
   void add_counters(Counters& counters) const;
 
@@ -51,6 +55,7 @@ class Node {
   Disk disk_;
   std::unique_ptr<shard::Shard> shard_;
   Counters counters_before_restart_;
+  bool has_next_version_ = false;
 };
 
 }  // namespace firmdb::sim

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 #include "base/shard_id.h"
 
 namespace firmdb {
@@ -68,6 +69,8 @@ enum class Channel : std::uint8_t {
   kForwarded,
   /// Between a site's replicas, about their links to other sites.
   kLinkCheck,
+  /// From a leader to a replica whose build is too old.
+  kVersion,
 };
 
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{4} << 20U;
@@ -108,17 +111,11 @@ struct SendOptions {
   std::uint64_t deduplication_key = 0;
 };
 
-/// The wire versions from `min` to `max`. The default is what this build supports.
-struct WireVersions {
-  std::uint8_t min = 7;
-  std::uint8_t max = 7;
-};
-
 /// What the handshake of a session has negotiated.
 struct SessionVersion {
   /// The highest wire version that both ends support.
-  std::uint8_t version = WireVersions().max;
-  std::uint8_t peer_max_version = WireVersions().max;
+  ClusterVersion version = kFirstClusterVersion;
+  ClusterVersion peer_max_version = kFirstClusterVersion;
 
   bool operator==(const SessionVersion&) const = default;
 };

@@ -20,6 +20,7 @@ void add_connect_command(CLI::App& app);
 void add_credentials_command(CLI::App& app);
 void add_transfer_leadership_command(CLI::App& app);
 void add_replica_command(CLI::App& app);
+void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_check_rules_command(CLI::App& app);
@@ -31,8 +32,9 @@ inline constexpr std::array kCommandFactories = {
     add_explain_command,     add_gateway_command,
     add_dashboard_command,   add_connect_command,
     add_credentials_command, add_transfer_leadership_command,
-    add_replica_command,     add_backup_command,
-    add_restore_command,     add_check_rules_command,
+    add_replica_command,     add_upgrade_command,
+    add_backup_command,      add_restore_command,
+    add_check_rules_command,
 };
 
 }  // namespace firmdb::cli

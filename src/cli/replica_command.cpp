@@ -2,12 +2,12 @@
 // shard finishes a change by itself, so the command keeps no state.
 #include <fmt/format.h>
 
-#include <cstdio>
 #include <thread>
 
 #include "base/cluster_layout.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/progress.h"
 #include "firmdb/blocking.h"
 #include "launcher/cluster_health.h"
 #include "replication/configuration.h"
@@ -33,12 +33,6 @@ struct ReplicaArguments {
   std::vector<std::string> added;
   std::vector<std::string> removed;
 };
-
-template <typename... Arguments>
-void print_progress(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  fmt::print(format, std::forward<Arguments>(arguments)...);
-  std::fflush(stdout);
-}
 
 /// Sets `shard` at the first name, and requires it of the others.
 ReplicaSet parse_replicas(const std::vector<std::string>& names, std::optional<ShardId>& shard) {

@@ -66,6 +66,9 @@ Json make_node_json(const config::ReplicaConfig& replica, const NodeReport& repo
                           {"old_voters", membership.old_voters},
                           {"phase", membership.phase},
                           {"awaited_replicas", membership.awaited_replicas}};
+    node["versions"] = {{"supported", status->versions.supported},
+                        {"accepted", status->versions.accepted},
+                        {"active", status->versions.active}};
     node["warnings"] = status->warnings;
     node["unreachable_sites"] = status->unreachable_sites;
     for (const NodeStatus::Metric& metric : status->metrics) {
@@ -81,7 +84,8 @@ void print_json(const config::ClusterConfig& config, const std::vector<NodeRepor
                 const Diagnosis& diagnosis) {
   Json document = {{"cluster", config.name},
                    {"health", to_string(diagnosis.health)},
-                   {"problems", diagnosis.problems}};
+                   {"problems", diagnosis.problems},
+                   {"operations", diagnosis.operations}};
   for (const NodeReport& report : reports) {
     document["nodes"].push_back(make_node_json(config.get_replica(report.node), report));
   }
@@ -90,8 +94,10 @@ void print_json(const config::ClusterConfig& config, const std::vector<NodeRepor
 
 void print_table(const config::ClusterConfig& config, const std::vector<NodeReport>& reports,
                  const Diagnosis& diagnosis) {
-  static constexpr std::string_view kRowFormat = "{:<6} {:<12}{:>6}{:>12}{:>9}{:>10}  {}\n";
-  fmt::print(kRowFormat, "NODE", "ROLE", "TERM", "APPLIED", "CATALOG", "CLOCK_MS", "ADDRESS");
+  static constexpr std::string_view kRowFormat =
+      "{:<6} {:<12}{:>6}{:>12}{:>9}{:>10}{:>9}  {:<11}{}\n";
+  fmt::print(kRowFormat, "NODE", "ROLE", "TERM", "APPLIED", "CATALOG", "CLOCK_MS", "VERSION",
+             "VOTERS", "ADDRESS");
   for (const NodeReport& report : reports) {
     const std::string node = config::format_node(report.node);
     const std::string address = config::format_address(config.get_replica(report.node).address);
@@ -101,14 +107,18 @@ void print_table(const config::ClusterConfig& config, const std::vector<NodeRepo
           kRowFormat, node, status->role, status->term, status->applied_index,
           status->catalog_version,
           offset ? fmt::format("{:+.1f}", Milliseconds(offset->get_midpoint()).count()) : "-",
+          status->versions.supported, fmt::to_string(fmt::join(status->membership.voters, ",")),
           address);
     } else {
-      fmt::print(kRowFormat, node, report.get_role(), "-", "-", "-", "-", address);
+      fmt::print(kRowFormat, node, report.get_role(), "-", "-", "-", "-", "-", "-", address);
     }
   }
   fmt::print("\n");
   for (const std::string& problem : diagnosis.problems) {
     fmt::print("- {}\n", problem);
+  }
+  for (const std::string& operation : diagnosis.operations) {
+    fmt::print("In progress: {}.\n", operation);
   }
   fmt::print("Cluster {} is {}.\n", config.name, to_string(diagnosis.health));
 }

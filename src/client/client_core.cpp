@@ -35,7 +35,9 @@ NodeStatus to_node_status(protocol::StatusReply& reply, protocol::Term term) {
           std::move(reply.latest_actions),
           std::move(reply.rule_warnings),
           std::move(reply.membership),
-          reply.layout_digest};
+          reply.layout_digest,
+          reply.versions,
+          reply.is_diverged};
 }
 
 class Core final : public ClientCore {
@@ -214,6 +216,20 @@ class Core final : public ClientCore {
       requests_.submit_command(
           {.shard = *shard, .priority = kControlPriority},
           protocol::ChangeReplicas{.added = std::move(added), .removed = std::move(removed)},
+          std::move(callback));
+    }
+  }
+
+  void advance_version(SiteId site, ShardIndex shard_index, ClusterVersion version,
+                       bool should_activate, Callback<std::optional<Error>> callback,
+                       Instant now) override {
+    context_.set_time(now.monotonic);
+    if (const auto shard = find_shard(site, shard_index, callback)) {
+      requests_.submit_command(
+          {.shard = *shard, .priority = kControlPriority},
+          protocol::AdvanceVersion{.version = version,
+                                   .should_activate = should_activate,
+                                   .site_count = context_.get_options().topology.get_site_count()},
           std::move(callback));
     }
   }

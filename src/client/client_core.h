@@ -84,6 +84,9 @@ class ClientCore : public Actor {
   virtual void change_replicas(SiteId site, ShardIndex shard_index, std::vector<ReplicaIndex> added,
                                std::vector<ReplicaIndex> removed,
                                Callback<std::optional<Error>> callback, Instant now) = 0;
+  virtual void advance_version(SiteId site, ShardIndex shard_index, ClusterVersion version,
+                               bool should_activate, Callback<std::optional<Error>> callback,
+                               Instant now) = 0;
   /// Adopts the replicas that `topology` lists for the shards of CoreOptions::topology.
   virtual void update_replicas(const Topology& topology, Instant now) = 0;
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,

@@ -193,6 +193,12 @@ class ThreadedClient final : public Client, private IoSource {
                     std::move(removed), std::move(callback));
   }
 
+  void advance_version(SiteId site, ShardIndex shard_index, std::uint8_t version,
+                       bool should_activate, Callback<std::optional<Error>> callback) override {
+    enqueue_command(&ClientCore::advance_version, site, shard_index, version, should_activate,
+                    std::move(callback));
+  }
+
   void mark_restored(SiteId site, Timestamp backup_timestamp,
                      Callback<std::optional<Error>> callback) override {
     enqueue_command(&ClientCore::mark_restored, site, backup_timestamp, std::move(callback));

@@ -168,6 +168,13 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_certificate_expiry_seconds",
      "Unix time at which the first certificate of the node, its clients or their authorities "
      "expires"},
+    {"firmdb_version_supported", "Highest version that the node's build supports"},
+    {"firmdb_version_active", "Version that its shard uses"},
+    {"firmdb_state_diverged", "1 if the node's state has differed from its leader's"},
+    {"firmdb_digest_comparisons_total", "State digests compared with the leader's"},
+    {"firmdb_digest_mismatches_total", "State digests that differed"},
+    {"firmdb_disk_available_bytes", "Free space for the data directory"},
+    {"firmdb_disk_capacity_bytes", "Size of the data directory's file system"},
     {"firmdb_wall_clock_seconds", "The node's wall clock as Unix time"},
     {"process_cpu_seconds_total", "User and system CPU time"},
     {"process_resident_memory_bytes", "Resident memory"},

@@ -23,6 +23,9 @@ Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeRep
   if (const auto* status = std::get_if<NodeStatus>(&report.status)) {
     node["term"] = status->term;
     node["applied_index"] = status->applied_index;
+    node["version"] = status->versions.supported;
+    node["voters"] = status->membership.voters;
+    node["is_diverged"] = status->is_diverged;
     for (const NodeStatus::Metric& metric : status->metrics) {
       if (metric.name == "firmdb_admission_level") {
         node["admission_level"] = metric.value;
@@ -112,6 +115,7 @@ void Monitor::poll_cluster() {
                                       {"poll_interval_ms", options_.poll_interval_ms},
                                       {"health", to_string(diagnosis.health)},
                                       {"warnings", diagnosis.problems},
+                                      {"operations", diagnosis.operations},
                                       {"sites", describe_sites(reports)},
                                       {"history", history_}});
   const std::lock_guard lock(mutex_);

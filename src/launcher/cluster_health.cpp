@@ -116,6 +116,31 @@ std::optional<std::string> describe_membership_change(ShardId shard,
                      awaited.empty() ? "" : fmt::format(", and waits for {} to catch up", awaited));
 }
 
+client::UpgradePlan plan_upgrade(const std::vector<NodeReport>& reports) {
+  std::map<NodeId, const NodeStatus*> statuses;
+  for (const NodeReport& report : reports) {
+    statuses[report.node] = std::get_if<NodeStatus>(&report.status);
+  }
+  return client::plan_upgrade(statuses);
+}
+
+std::optional<std::string> describe_upgrade(const std::vector<NodeReport>& reports) {
+  const client::UpgradePlan plan = plan_upgrade(reports);
+  // A replica that has just started may not have applied the activation yet.
+  if (std::ranges::none_of(reports, [&](const NodeReport& report) {
+        return report.get_role() == "leader" &&
+               std::get<NodeStatus>(report.status).versions.active < plan.version;
+      })) {
+    return std::nullopt;
+  }
+  return fmt::format("{} of {} nodes support version {}; {}", plan.upgraded_node_count,
+                     reports.size(), plan.version,
+                     plan.has_started
+                         ? "its finalization has begun, and `firmdb upgrade finalize` "
+                           "completes it"
+                         : "the old binary can return until `firmdb upgrade finalize`");
+}
+
 Diagnosis diagnose_cluster(const config::ClusterConfig& config,
                            const std::vector<NodeReport>& reports) {
   Diagnosis diagnosis;
@@ -135,12 +160,16 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
     if (report.get_role() == "leader") {
       if (auto change = describe_membership_change(
               report.node.get_shard(), std::get<NodeStatus>(report.status).membership)) {
-        diagnosis.problems.push_back(std::move(*change));
+        diagnosis.operations.push_back(std::move(*change));
       }
     }
   }
-  if (diagnosis.health == Health::kHealthy && !diagnosis.problems.empty()) {
+  if (diagnosis.health == Health::kHealthy &&
+      !(diagnosis.problems.empty() && diagnosis.operations.empty())) {
     diagnosis.health = Health::kDegraded;
+  }
+  if (std::optional<std::string> upgrade = describe_upgrade(reports)) {
+    diagnosis.operations.push_back(std::move(*upgrade));
   }
   return diagnosis;
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/upgrade_plan.h"
 #include "config/cluster_config.h"
 #include "launcher/status_probe.h"
 
@@ -29,6 +30,8 @@ struct ClockOffset {
 struct Diagnosis {
   Health health = Health::kHealthy;
   std::vector<std::string> problems;
+  /// Those in progress. A change of voters degrades the health, and an upgrade does not.
+  std::vector<std::string> operations;
 };
 
 std::string_view to_string(Health health);
@@ -38,6 +41,9 @@ std::optional<ClockOffset> measure_clock_offset(const NodeReport& report);
 /// none.
 std::optional<std::string> describe_membership_change(ShardId shard,
                                                       const NodeStatus::Membership& membership);
+client::UpgradePlan plan_upgrade(const std::vector<NodeReport>& reports);
+/// Says how far an upgrade is. nullopt: no node supports a later version than its shard uses.
+std::optional<std::string> describe_upgrade(const std::vector<NodeReport>& reports);
 /// Such as "3.0, 3.1".
 std::string format_nodes(ShardId shard, const std::vector<ReplicaIndex>& replicas);
 /// `reports` has an element for every node of `config`.

@@ -21,7 +21,7 @@ DtlsSession& get_session(BIO* bio) { return *static_cast<DtlsSession*>(BIO_get_d
 
 }  // namespace
 
-DtlsContext::DtlsContext(const Credentials& credentials, WireVersions versions)
+DtlsContext::DtlsContext(const Credentials& credentials, VersionRange versions)
     : bio_method_(BIO_meth_new(BIO_TYPE_SOURCE_SINK, "firmdb datagram")),
       context_(SSL_CTX_new(DTLS_method())),
       versions_{versions.min, versions.max} {

@@ -17,7 +17,8 @@ namespace firmdb::net {
 
 class DtlsContext {
  public:
-  explicit DtlsContext(const Credentials& credentials, WireVersions versions = {});
+  explicit DtlsContext(const Credentials& credentials,
+                       VersionRange versions = get_build_versions());
 
   /// The identity in this end's certificate.
   [[nodiscard]] std::optional<Identity> get_identity() const;
@@ -59,7 +60,7 @@ class DtlsSession {
   /// When the peer's certificate or its authority expires. Requires a complete handshake.
   [[nodiscard]] WallTime get_peer_expiry() const;
   /// From the peer's hello, which only a complete handshake has authenticated.
-  [[nodiscard]] std::optional<WireVersions> get_peer_versions() const { return peer_versions_; }
+  [[nodiscard]] std::optional<VersionRange> get_peer_versions() const { return peer_versions_; }
   /// Requires a complete handshake, and may be called once. Returns null if that lacked the
   /// extended master secret, without which two sessions can be made to share keys (RFC 7627).
   std::unique_ptr<RecordCipher> create_cipher(const KeyUsage& max_usage);
@@ -78,7 +79,7 @@ class DtlsSession {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> cookie_{};
   ByteView input_;
   std::vector<Bytes> output_;
-  std::optional<WireVersions> peer_versions_;
+  std::optional<VersionRange> peer_versions_;
   bool has_cipher_ = false;
 };
 

@@ -54,7 +54,7 @@ struct TransportOptions {
   /// Keys that reach either count are not used again, and their session closes. These are the
   /// limits of RFC 9325, section 4.4, for AES-GCM: 2^24.5 and 2^28.
   KeyUsage max_key_usage{.sent_record_count = 23'726'566, .rejected_record_count = 1U << 28U};
-  WireVersions wire_versions;
+  VersionRange wire_versions = get_build_versions();
 };
 
 struct EndpointOptions {

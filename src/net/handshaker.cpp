@@ -158,7 +158,7 @@ std::string Handshaker::complete_result(Handshake& handshake) const {
   DtlsSession& dtls = *handshake.dtls;
   const TransportOptions& options = context_.options.transport;
   const std::optional<Identity> identity = dtls.get_peer_identity();
-  const std::optional<WireVersions> versions = dtls.get_peer_versions();
+  const std::optional<VersionRange> versions = dtls.get_peer_versions();
   result.renewed_id = parse_renewed_id(dtls.get_server_name());
   if (!identity) {
     return "the certificate names neither a node nor a role";

@@ -23,7 +23,7 @@ struct HandshakeResult {
   std::string error;
   Identity identity;
   WallTime peer_expiry;
-  WireVersions peer_versions;
+  VersionRange peer_versions;
   std::size_t max_datagram_bytes = 0;
   /// The responder's last flight. Sending it accepts the session.
   std::vector<Bytes> final_flight;

@@ -17,13 +17,13 @@ constexpr Duration kLookupSilence = std::chrono::milliseconds(500);
 /// and while one of them was sent this recently.
 constexpr Duration kMaxLookupIdleTime = std::chrono::milliseconds(1500);
 
-std::optional<SessionVersion> negotiate_version(WireVersions own, WireVersions peer) {
+std::optional<SessionVersion> negotiate_version(VersionRange own, VersionRange peer) {
   const std::uint8_t version = std::min(own.max, peer.max);
   return version >= std::max(own.min, peer.min) ? std::optional(SessionVersion{version, peer.max})
                                                 : std::nullopt;
 }
 
-std::string describe_version_conflict(WireVersions own, WireVersions peer) {
+std::string describe_version_conflict(VersionRange own, VersionRange peer) {
   return fmt::format(
       "the peer supports wire versions {} to {}, and this process {} to {}: upgrade {}", peer.min,
       peer.max, own.min, own.max, peer.max < own.min ? "the peer" : "this process");
@@ -173,7 +173,7 @@ std::string PeerTable::find_refusal(const HandshakeResult& result) {
     return fmt::format("expected {}, but the certificate is that of {}",
                        make_node_identity(*result.callee).name, name);
   }
-  if (const WireVersions versions = context_.options.transport.wire_versions;
+  if (const VersionRange versions = context_.options.transport.wire_versions;
       !negotiate_version(versions, result.peer_versions)) {
     // The initiator needs it to authenticate this end's versions, and then refuses too.
     send_final_flight(result.address, result.id, result.final_flight);

@@ -423,6 +423,8 @@ struct StatusReply {
   std::vector<std::string> rule_warnings;
   NodeStatus::Membership membership;
   std::uint64_t layout_digest = 0;
+  NodeStatus::Versions versions;
+  bool is_diverged = false;
 };
 
 /// Administrators only. Acknowledged when the handover starts.
@@ -437,6 +439,16 @@ struct ChangeReplicas {
   RequestId request_id = 0;
   std::vector<ReplicaIndex> added;
   std::vector<ReplicaIndex> removed;
+};
+
+/// Administrators only. Acknowledged when a state::VersionRecord is appended.
+struct AdvanceVersion {
+  RequestId request_id = 0;
+  ClusterVersion version = 0;
+  /// Otherwise the shard only accepts `version`.
+  bool should_activate = false;
+  /// In the client's cluster file. A client that lacks a site cannot have asked all shards.
+  SiteId site_count = 0;
 };
 
 /// Administrators only. Acknowledged once a state::RestoreRecord is replicated.
@@ -466,16 +478,17 @@ struct RestoreEpisodes {
   program::CatalogVersion min_catalog_version = 0;
 };
 
-/// Answers TransferLeadership, ChangeReplicas, UpdateCursor, MarkRestored, RestoreEpisodes, and a
-/// Subscribe that is rejected.
+/// Answers TransferLeadership, ChangeReplicas, AdvanceVersion, UpdateCursor, MarkRestored,
+/// RestoreEpisodes, and a Subscribe that is rejected.
 struct Acknowledgement {
   RequestId request_id = 0;
   std::optional<Error> error;
 };
 
-using Request = std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe,
-                             Unsubscribe, Scan, GetStatus, TransferLeadership, UpdateCursor,
-                             MarkRestored, DescribeSnapshot, RestoreEpisodes, ChangeReplicas>;
+using Request =
+    std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe, Unsubscribe,
+                 Scan, GetStatus, TransferLeadership, UpdateCursor, MarkRestored, DescribeSnapshot,
+                 RestoreEpisodes, ChangeReplicas, AdvanceVersion>;
 using Reply = std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply,
                            CatalogReply, OutcomeReply, StreamBatch, ScanReply, StatusReply,
                            Acknowledgement, SnapshotReply, Backlog>;

@@ -19,7 +19,7 @@ bool Applier::apply_committed(std::size_t budget_bytes) {
     return restore_next_chunk(log.get_progress().checkpoint);
   }
   const std::uint64_t limit = applied_bytes_ + budget_bytes;
-  while (applied_index_ < log.get_commit_index()) {
+  while (applied_index_ < log.get_commit_index() && !state_machine_.find_failure()) {
     if (applied_bytes_ > limit) {
       context_.request_poll();
       break;

@@ -112,6 +112,9 @@ class LogStore {
   virtual void write_site_incarnation(SiteIncarnation incarnation) = 0;
   /// The same for RecoveredLog::file_state.
   virtual void write_file_state(FileState state) = 0;
+  /// Starts marking the store, so that a build without `version` refuses to open it. It is not
+  /// ordered with other writes, and never lowers the mark.
+  virtual void write_accepted_version(ClusterVersion version) = 0;
   /// Starts resetting RecoveredLog::has_discarded_data. The replica must have caught up.
   virtual void remove_discarded_data() = 0;
 

@@ -64,7 +64,7 @@ void ReplicaCore::run_steps() {
   EntryLog& log = context_.log;
   log.poll_store();
   if (log.get_progress().has_failed) {
-    enter_failed_state(context_.store.get_failure());
+    enter_failed_state("storage failure: " + context_.store.get_failure());
     return;
   }
   recovery_.check_progress();
@@ -89,8 +89,11 @@ void ReplicaCore::run_steps() {
     leader->advance_commit_index();
     apply_budget += leader->get_proposed_bytes();
   }
-  if (!applier_.apply_committed(apply_budget)) {
-    enter_failed_state("the state machine rejected a checkpoint chunk");
+  const bool is_applied = applier_.apply_committed(apply_budget);
+  if (const std::optional<std::string> failure = state_machine_.find_failure();
+      failure || !is_applied) {
+    enter_failed_state(
+        failure.value_or("storage failure: the state machine rejected a checkpoint chunk"));
     return;
   }
   log.set_site_incarnation(state_machine_.get_site_incarnation());

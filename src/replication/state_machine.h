@@ -4,6 +4,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
+#include <string>
 
 #include "base/bytes.h"
 #include "firmdb/types.h"
@@ -52,6 +54,8 @@ class StateMachine {
 
   /// Applies a proposed entry that is durable on a majority. Entries arrive in log order.
   virtual void apply_entry(ByteView entry) = 0;
+  /// Why it cannot apply any further entry or chunk. The replica then stops for good.
+  [[nodiscard]] virtual std::optional<std::string> find_failure() const { return std::nullopt; }
   /// True while applied entries still need background work before this replica could serve them.
   [[nodiscard]] virtual bool has_pending_work() const { return false; }
   /// True while this leader lacks a link that a replica at another location may have.

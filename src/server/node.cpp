@@ -16,6 +16,7 @@
 #include "server/certificate_status.h"
 #include "server/config_watcher.h"
 #include "server/control_signals.h"
+#include "server/disk_status.h"
 #include "server/host_settings.h"
 #include "server/process_tuning.h"
 #include "server/runtime_metrics.h"
@@ -125,6 +126,7 @@ class Node {
             .extend_status = [this](protocol::StatusReply& status) {
               append_runtime_metrics(endpoint_, *log_store_, status.metrics);
               describe_certificate_expiry(endpoint_, status);
+              describe_disk_space(log_store_->get_disk_space(), status);
             }};
   }
 

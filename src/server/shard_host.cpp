@@ -9,6 +9,7 @@
 #include "net/clocks.h"
 #include "net/cpu_saturation.h"
 #include "server/certificate_status.h"
+#include "server/disk_status.h"
 #include "server/process_tuning.h"
 
 namespace firmdb::server {
@@ -134,6 +135,7 @@ void ShardHost::check_leader_cpu() {
 void ShardHost::check_status() {
   protocol::StatusReply status = components_.shard.get_status();
   describe_certificate_expiry(components_.endpoint, status);
+  describe_disk_space(components_.log_store.get_disk_space(), status);
   if (std::exchange(role_, status.role) != status.role) {
     components_.log.write_info("role", {{"role", role_}, {"applied_index", status.applied_index}});
   }
@@ -142,7 +144,7 @@ void ShardHost::check_status() {
   }
   log_warnings(status.warnings);
   if (status.role == "failed") {
-    failure_ = "storage failure: " + absl::StrJoin(status.warnings, "; ");
+    failure_ = absl::StrJoin(status.warnings, "; ");
   }
 }
 

@@ -64,6 +64,9 @@ class ClientForwarder final : public Network {
   [[nodiscard]] std::optional<Duration> get_round_trip(PeerId peer) const override {
     return network_.get_round_trip(get_next_hop(peer));
   }
+  [[nodiscard]] std::optional<SessionVersion> get_session_version(PeerId peer) const override {
+    return is_forwarded(peer) ? std::nullopt : network_.get_session_version(peer);
+  }
   [[nodiscard]] std::size_t get_backlog_bytes(PeerId peer) const override {
     return network_.get_backlog_bytes(get_next_hop(peer));
   }

@@ -113,10 +113,10 @@ void Leader::prefetch_site_message(const site::Message& message, PrefetchStage s
   }
 }
 
-std::size_t Leader::apply_next_entry() {
+std::size_t Leader::apply_next_entry(state::RetiredLoader apply_other) {
   const ByteView records = context_.log.get_next_records();
   const std::size_t byte_count = records.size() - context_.log.get_next_sample_bytes();
-  context_.state.apply_records(records, *this);
+  context_.state.apply_records(records, *this, apply_other);
   context_.log.on_entry_applied();
   return byte_count;
 }
@@ -337,6 +337,7 @@ MonotonicTime Leader::poll() {
     context_.log.release_snapshots();
   }
   events_.poll();
+  digests_.poll();
   reads_.poll();
   const MonotonicTime seal_at = context_.log.poll();
   context_.read_batches.flush_batches();

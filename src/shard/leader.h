@@ -15,6 +15,7 @@
 #include "shard/arming_confirmer.h"
 #include "shard/catalog_service.h"
 #include "shard/cursor_service.h"
+#include "shard/digest_service.h"
 #include "shard/event_service.h"
 #include "shard/login.h"
 #include "shard/outcome_service.h"
@@ -51,6 +52,8 @@ class Leader final : public state::StateObserver {
   void record_run(const state::RunRecord& record) { context_.log.start_run(record); }
   void record_branch(const state::BranchRecord& record) { context_.log.append_record(record); }
   void record_rollback(const state::RollbackRecord& record) { context_.log.append_record(record); }
+  void record_version(const state::VersionRecord& record) { context_.log.append_record(record); }
+  void append_lazy_records(ByteView records) { context_.log.append_lazy_records(records); }
   /// `step` is as returned by site::StepTracker::observe_time().
   void handle_clock_step(Duration step);
   /// `byte_count` is the size of the encoded request.
@@ -64,8 +67,8 @@ class Leader final : public state::StateObserver {
     return coordinator_.find_transaction(id) != nullptr;
   }
   /// Applies the oldest of the term's entries, and returns the size of its records without the
-  /// samples, which were stored on arrival.
-  std::size_t apply_next_entry();
+  /// samples, which were stored on arrival. `apply_other` takes the tags that state::Record lacks.
+  std::size_t apply_next_entry(state::RetiredLoader apply_other);
 
   /// Runs timers and a bounded number of tasks, and proposes their records. Returns when to call it
   /// again.
@@ -163,6 +166,7 @@ class Leader final : public state::StateObserver {
   program::CatalogVersion initial_catalog_version_;
   ClientLink link_;
   EventService events_{context_};
+  DigestService digests_{context_};
 
   participant::IntentIndex intents_{context_.state.rows, context_.state.votes,
                                     context_.memory_limit};

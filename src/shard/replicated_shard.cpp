@@ -22,12 +22,6 @@ replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
 
 }  // namespace
 
-std::unique_ptr<Shard> create_shard(ShardOptions options, Network& network,
-                                    replication::LogStore& log_store,
-                                    BackgroundExecutor& background) {
-  return std::make_unique<ReplicatedShard>(std::move(options), network, log_store, background);
-}
-
 ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
                                  replication::LogStore& log_store, BackgroundExecutor& background)
     : forwarder_(network, options.random_seed),
@@ -36,6 +30,8 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       background_(background),
       extend_status_(std::move(options.extend_status)),
       state_(std::make_unique<state::ShardState>(node_.id.get_shard(), node_.options)),
+      versions_(node_, log_store, options.versions),
+      extension_(std::move(options.extension)),
       programs_(background, options.compiler, node_.now),
       clients_(options.hello_interval_per_client),
       replica_(node_.id, node_.get_own_topology().get_replicas(), make_replica_options(options),
@@ -129,6 +125,8 @@ void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
     is_valid = channel == Channel::kSite && handle_site_message(sender, message);
   } else if (channel == Channel::kForwarded) {
     is_valid = handle_forwarded_message(sender, message);
+  } else if (channel == Channel::kVersion) {
+    is_valid = versions_.handle_notice(message);
   } else if (channel == Channel::kLinkCheck) {
     is_valid = link_checker_.handle_message(sender, message, leader_ != nullptr);
   } else {
@@ -314,6 +312,10 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
   if (const std::optional<ReplicaIndex> successor = link_checker_.find_successor()) [[unlikely]] {
     replica_.transfer_leadership(successor, "cut_from_sites");
   }
+  versions_.send_notices();
+  if (extension_.encode_records) [[unlikely]] {
+    leader_->append_lazy_records(extension_.encode_records(*state_));
+  }
   MonotonicTime leader_time = leader_->poll();
   leader_time = std::min(leader_time, router_.poll_relays());
   // The second poll sends and writes what the leader proposed.
@@ -330,9 +332,14 @@ void ReplicatedShard::apply_entry(ByteView entry) {
   state_->history.advance_end(static_cast<std::uint64_t>(replica_.get_applied_index()),
                               replica_.get_applied_term());
   const state::RunId previous_run = state_->history.end.run;
+  const state::RetiredLoader apply_other = extension_.apply_record != nullptr
+                                               ? extension_.apply_record
+                                               : migration::apply_retired_record;
   const std::optional<std::size_t> byte_count =
-      leader_ ? leader_->apply_next_entry() : loader_.apply_entry(*state_, entry);
+      leader_ ? leader_->apply_next_entry(apply_other)
+              : loader_.apply_entry(*state_, entry, apply_other);
   FIRMDB_ASSERT(byte_count.has_value());
+  versions_.observe_applied(state_->version);
   const bool is_new_run = state_->history.end.run != previous_run;
   needs_new_run_ = needs_new_run_ && !is_new_run;
   was_suspended_ = was_suspended_ && !is_new_run;
@@ -361,7 +368,9 @@ bool ReplicatedShard::write_snapshot_chunk(ByteWriter& chunk) {
 
 bool ReplicatedShard::restore_chunk(ByteView chunk) {
   node_.work_count += 1 + (chunk.size() / kTypicalRecordBytes);
-  return loader_.restore_chunk(*state_, chunk);
+  const bool is_valid = loader_.restore_chunk(*state_, chunk);
+  versions_.observe_applied(state_->version);
+  return is_valid;
 }
 
 void ReplicatedShard::finish_restore() { loader_.finish_restore(*state_); }

@@ -8,6 +8,7 @@
 #include "shard/link_checker.h"
 #include "shard/shard.h"
 #include "shard/stored_data.h"
+#include "shard/version_tracker.h"
 #include "site/failover_buffer.h"
 #include "state/snapshot.h"
 
@@ -64,6 +65,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   };
 
   void apply_entry(ByteView entry) override;
+  [[nodiscard]] std::optional<std::string> find_failure() const override {
+    return versions_.is_build_outdated() ? std::optional(versions_.describe_outdated_build())
+                                         : std::nullopt;
+  }
   [[nodiscard]] replication::SiteIncarnation get_site_incarnation() const override {
     return state_->incarnations.get_incarnation(node_.id.get_shard());
   }
@@ -145,6 +150,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
                        const protocol::TransferLeadership& request);
   void handle_replica_change(PeerId peer, const Login& login,
                              const protocol::ChangeReplicas& request);
+  void handle_version_change(PeerId peer, const Login& login,
+                             const protocol::AdvanceVersion& request);
   [[nodiscard]] bool may_administer(const Login& login) const;
   [[nodiscard]] bool is_administrator(const std::string& role) const;
   [[nodiscard]] protocol::LeaderInfo make_leader_info(protocol::ClientRank rank) const;
@@ -157,6 +164,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   std::unique_ptr<state::ShardState> state_;
   std::optional<state::SnapshotWriter> snapshot_;
   StateLoader loader_;
+  VersionTracker versions_;
+  RecordExtension extension_;
   site::SiteRouter router_{node_};
   LinkChecker link_checker_{node_, router_};
   site::FailoverBuffer failover_buffer_;

@@ -11,7 +11,19 @@
 #include "replication/replica_options.h"
 #include "shard/catalog_compiler.h"
 
+namespace firmdb::state {
+struct ShardState;
+}  // namespace firmdb::state
+
 namespace firmdb::shard {
+
+/// Lets sim/next_version add a log record without another build of the engine. Nodes have none.
+struct RecordExtension {
+  /// A leader appends the result in each poll.
+  std::function<Bytes(const state::ShardState&)> encode_records;
+  /// Consumes one record whose tag state::Record lacks.
+  void (*apply_record)(state::ShardState&, ByteReader&) = nullptr;
+};
 
 struct ShardOptions {
   NodeId node;
@@ -34,6 +46,8 @@ struct ShardOptions {
   /// What each client adds to the interval between the Hellos of idle clients. The default keeps
   /// their sum near 500 a second.
   Duration hello_interval_per_client = std::chrono::milliseconds(2);
+  VersionRange versions = get_build_versions();
+  RecordExtension extension;
 };
 
 /// A lock or an undecided intent.

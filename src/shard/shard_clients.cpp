@@ -107,6 +107,8 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
     handle_transfer(peer, *login, *transfer);
   } else if (const auto* change = std::get_if<protocol::ChangeReplicas>(&request)) {
     handle_replica_change(peer, *login, *change);
+  } else if (const auto* advance = std::get_if<protocol::AdvanceVersion>(&request)) {
+    handle_version_change(peer, *login, *advance);
   } else {
     leader_->handle_client_request(peer, *login, request, message.size());
   }
@@ -249,6 +251,21 @@ void ReplicatedShard::handle_replica_change(PeerId peer, const Login& login,
   } else if (std::optional<std::string> reason = replica_.change_members(
                  {make_replica_set(request.added), make_replica_set(request.removed)})) {
     reply.error = {Reason::kInvalidRequest, std::move(*reason)};
+  }
+  make_link().send_reply(peer, reply);
+}
+
+void ReplicatedShard::handle_version_change(PeerId peer, const Login& login,
+                                            const protocol::AdvanceVersion& request) {
+  protocol::Acknowledgement reply{request.request_id};
+  if (!may_administer(login)) {
+    reply.error = {Reason::kPermissionDenied, "only an administrator may finalize an upgrade"};
+  } else if (std::optional<std::string> reason = versions_.find_refusal(
+                 request, state_->version, replica_.get_configuration().get_members())) {
+    reply.error = {Reason::kInvalidRequest, std::move(*reason)};
+  } else {
+    leader_->record_version(
+        {request.version, request.should_activate ? request.version : state_->version.active});
   }
   make_link().send_reply(peer, reply);
 }

@@ -137,6 +137,8 @@ protocol::StatusReply ReplicatedShard::get_status() const {
   add_sample("firmdb_home_blocks", state_->home_blocks.size());
   add_sample("firmdb_witnessed_blocks", state_->witnessed_blocks.size());
   add_sample("firmdb_pending_firings", state_->firings.size());
+  versions_.describe_versions(state_->version, status);
+  describe_digests(state_->digests, status);
   describe_event_logs(state_->events, status);
   (leader_ ? leader_->get_memory_limit()
            : site::MemoryLimit(node_.options, node_.id.site, state_->rows))

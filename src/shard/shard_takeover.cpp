@@ -205,6 +205,9 @@ void ReplicatedShard::create_leader() {
   router_.set_own_term(term);
   leader_ = std::make_unique<Leader>(
       LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
+  if (const auto record = versions_.make_initial_record(state_->version)) {
+    leader_->record_version(*record);
+  }
   upgrade_branch_ = 0;
   is_upgrade_branch_appended_ = false;
   if (state_->history.branch.id == 0 && state_->clock.horizon == WallTime()) {

@@ -26,7 +26,8 @@ void StateLoader::finish_restore(state::ShardState& state) {
   state.rows.finish_restore(state.clock.ceiling);
 }
 
-std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, ByteView entry) {
+std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, ByteView entry,
+                                                    state::RetiredLoader apply_other) {
   if (migration::is_format2(entry)) {
     return migration_.apply_entry(state, entry);
   }
@@ -36,7 +37,7 @@ std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, By
     return std::nullopt;
   }
   state::StateObserver follower;
-  state.apply_records(*records, follower, migration::apply_retired_record);
+  state.apply_records(*records, follower, apply_other);
   return records->size();
 }
 

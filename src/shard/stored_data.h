@@ -13,7 +13,9 @@ class StateLoader {
   [[nodiscard]] bool restore_chunk(state::ShardState& state, ByteView chunk);
   void finish_restore(state::ShardState& state);
   /// Returns the size of the entry's records, or nullopt if it cannot be decoded.
-  [[nodiscard]] std::optional<std::size_t> apply_entry(state::ShardState& state, ByteView entry);
+  [[nodiscard]] std::optional<std::size_t> apply_entry(
+      state::ShardState& state, ByteView entry,
+      state::RetiredLoader apply_other = migration::apply_retired_record);
   /// Call it before the state is replaced, or takes an entry in another way.
   void reset() { migration_.reset(); }
 

@@ -74,6 +74,9 @@ class LogWriter {
     return barrier;
   }
 
+  /// The same for encoded `records`.
+  void append_lazy_records(ByteView records) { entry_.write_raw(records); }
+
   /// Adds `sample` to the next entry's state::ReadingBatchRecord. Its timestamp is the latest that
   /// was assigned. That entry is due after kMaxSampleDelay, or once its samples are worth its cost.
   void append_sample(const state::LoggedSample& sample) {

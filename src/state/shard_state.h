@@ -18,6 +18,7 @@
 #include "state/firing_store.h"
 #include "state/held_records.h"
 #include "state/outcome_store.h"
+#include "state/state_digest.h"
 #include "state/vote_store.h"
 
 namespace firmdb::state {
@@ -103,6 +104,8 @@ struct ShardState {
   }
 
   const ShardId shard;
+  VersionRecord version;
+  DigestChecker digests;
   IncarnationTable incarnations;
   SiteHistory history;
   ClockRecord clock;

@@ -65,4 +65,13 @@ void apply_record(ApplyContext& context, const BootRecord& record) {
   context.state.boot.apply_record(record);
 }
 
+void apply_record(ApplyContext& context, const DigestRecord& record) {
+  context.state.digests.apply_record(context.state, record);
+}
+
+void apply_record(ApplyContext& context, const VersionRecord& record) {
+  VersionRecord& version = context.state.version;
+  version = {std::max(version.accepted, record.accepted), std::max(version.active, record.active)};
+}
+
 }  // namespace firmdb::state

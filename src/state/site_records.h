@@ -1,6 +1,7 @@
 // The log records of a shard's clocks, identity and history.
 #pragma once
 
+#include "base/cluster_version.h"
 #include "base/codec.h"
 #include "state/incarnations.h"
 #include "state/site_history.h"
@@ -45,12 +46,40 @@ struct RetentionRecord {
   WallTime retained_until;
 };
 
-/// New tags: 114 to 127.
+/// Each field only grows. Every version has this layout.
+struct VersionRecord {
+  /// Every replica needs a build that supports it.
+  ClusterVersion accepted = kFirstClusterVersion;
+  /// All shards have accepted it, so this one uses its messages, records and behavior.
+  ClusterVersion active = kFirstClusterVersion;
+};
+
+struct StateDigest {
+  /// Of the entry with its DigestRecord.
+  std::uint64_t log_index = 0;
+  /// See kDigestPartNames. nullopt: the replica could not compute it.
+  std::vector<std::optional<std::uint32_t>> parts;
+};
+
+/// Makes each replica compute a digest of a bounded part of its state.
+struct DigestRecord {
+  /// The leader's result for the previous record.
+  StateDigest previous;
+  /// Where the durable rows start.
+  ByteView first_key;
+  /// The encoded keys of the rows whose episodes it covers.
+  ByteView episode_keys;
+  /// The records of a pass cover all rows and episodes.
+  bool starts_pass = false;
+};
+
+/// New tags: 114 to 124. sim/next_version uses 127.
 using SiteRecords =
     TaggedVariant<Tagged<0, ClockRecord>, Tagged<27, IncarnationRecord>, Tagged<28, RunRecord>,
                   Tagged<30, RollbackRecord>, Tagged<33, RestoreRecord>,
                   Tagged<37, RetentionRecord>, Tagged<39, PeerPointRecord>,
-                  Tagged<43, BranchRecord>, Tagged<48, BootRecord>>;
+                  Tagged<43, BranchRecord>, Tagged<48, BootRecord>, Tagged<125, DigestRecord>,
+                  Tagged<126, VersionRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const ClockRecord& record);
@@ -62,5 +91,7 @@ void apply_record(ApplyContext& context, const RetentionRecord& record);
 void apply_record(ApplyContext& context, const PeerPointRecord& record);
 void apply_record(ApplyContext& context, const BranchRecord& record);
 void apply_record(ApplyContext& context, const BootRecord& record);
+void apply_record(ApplyContext& context, const DigestRecord& record);
+void apply_record(ApplyContext& context, const VersionRecord& record);
 
 }  // namespace firmdb::state

@@ -22,6 +22,7 @@ struct ItemLoader {
     state.clock = item.clock;
     state.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
   }
+  void operator()(const VersionRecord& item) const { state.version = item; }
   void operator()(const TimeGapItem& item) const {
     state.rows.sensors.expire_readings(item.newest_expired_version);
   }
@@ -343,6 +344,8 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
     }
     add_item(MapItem<Key, Mapped>{key, value});
   };
+  // Invariant: an older build reads this before any item that it does not know.
+  add_item(state.version);
   add_item(ClockItem{state.clock, state.outcomes.newest_evicted_deadline});
   add_item(TimeGapItem{state.rows.sensors.get_newest_expired_version()});
   add_item(StreamOriginRecord{state.changes.get_origin(), state.outcomes.records.get_origin()});

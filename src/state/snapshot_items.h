@@ -105,7 +105,8 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<102, HeldItem<GroupBlock>>,                   //
                               Tagged<114, IncarnationTable>,                       //
                               Tagged<115, SiteHistory>,                            //
-                              Tagged<116, RowGroupItem>                            //
+                              Tagged<116, RowGroupItem>,                           //
+                              Tagged<126, VersionRecord>                           //
                               >;
 
 }  // namespace firmdb::state::snapshot_items

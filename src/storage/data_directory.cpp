@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -14,11 +13,12 @@ namespace {
 
 using std::filesystem::path;
 
-/// Raise it whenever an earlier build could not read a log entry or a snapshot of this one.
+/// Later changes raise the cluster version instead: docs/formats/versions.md.
 constexpr int kFormatVersion = 5;
 constexpr int kOldestFormatVersion = 2;
 constexpr const char* kIdentityFileName = "IDENTITY";
 constexpr const char* kIncarnationPrefix = "incarnation ";
+constexpr const char* kVersionPrefix = "version ";
 
 std::string format_identity(const FileLogStoreOptions& options, int version = kFormatVersion) {
   const std::string shard =
@@ -30,15 +30,61 @@ std::string format_identity(const FileLogStoreOptions& options, int version = kF
                      options.node.replica, read_first_replica_count(options));
 }
 
-/// Returns an empty string for a line that the file lacks.
-std::string read_identity_line(const FileLogStoreOptions& options, int line_index) {
+std::string read_first_line(const FileLogStoreOptions& options) {
   std::ifstream stream(path(options.directory) / kIdentityFileName);
   std::string line;
-  for (int index = 0; index <= line_index; ++index) {
-    line.clear();
-    std::getline(stream, line);
-  }
+  std::getline(stream, line);
   return line;
+}
+
+/// The lines after the first. Each is omitted if it has its default.
+struct IdentityNumbers {
+  replication::SiteIncarnation incarnation = 0;
+  unsigned version = kFirstClusterVersion;
+};
+
+IdentityNumbers read_numbers(const FileLogStoreOptions& options) {
+  std::ifstream stream(path(options.directory) / kIdentityFileName);
+  IdentityNumbers numbers;
+  std::string line;
+  std::getline(stream, line);
+  while (std::getline(stream, line)) {
+    const auto parse_line = [&](std::string_view prefix, auto& number) {
+      return line.starts_with(prefix) && absl::SimpleAtoi(line.substr(prefix.size()), &number);
+    };
+    if (!line.empty() && !parse_line(kIncarnationPrefix, numbers.incarnation) &&
+        !parse_line(kVersionPrefix, numbers.version)) {
+      throw std::runtime_error(fmt::format("its IDENTITY file has the invalid line [{}]", line));
+    }
+  }
+  return numbers;
+}
+
+void write_numbers(const FileLogStoreOptions& options, const IdentityNumbers& numbers) {
+  std::string identity = format_identity(options) + "\n";
+  if (numbers.incarnation != 0) {
+    identity += fmt::format("{}{}\n", kIncarnationPrefix, numbers.incarnation);
+  }
+  if (numbers.version != kFirstClusterVersion) {
+    identity += fmt::format("{}{}\n", kVersionPrefix, numbers.version);
+  }
+  replace_file(path(options.directory) / kIdentityFileName, [&](const path&) { return identity; });
+}
+
+void check_version(const FileLogStoreOptions& options) {
+  const unsigned version = read_numbers(options).version;
+  if (version > options.versions.max) {
+    throw std::runtime_error(
+        fmt::format("its site has accepted version {}, but this build supports only versions up to "
+                    "{}: install the newer release",
+                    version, options.versions.max));
+  }
+  if (version < options.versions.min) {
+    throw std::runtime_error(
+        fmt::format("it has version {0}, but this build needs at least version {1}: first upgrade "
+                    "to a release of version {1}, and run `firmdb upgrade finalize`",
+                    version, options.versions.min));
+  }
 }
 
 void create_directory_durably(const path& directory) {
@@ -68,12 +114,13 @@ void replace_file(const path& target,
 }
 
 void write_identity(const FileLogStoreOptions& options, replication::SiteIncarnation incarnation) {
-  std::string identity = format_identity(options);
-  if (incarnation != 0) {
-    identity += fmt::format("\n{}{}", kIncarnationPrefix, incarnation);
+  write_numbers(options, {incarnation, read_numbers(options).version});
+}
+
+void raise_accepted_version(const FileLogStoreOptions& options, ClusterVersion version) {
+  if (const IdentityNumbers stored = read_numbers(options); stored.version < version) {
+    write_numbers(options, {stored.incarnation, version});
   }
-  replace_file(path(options.directory) / kIdentityFileName,
-               [&](const path&) { return identity + "\n"; });
 }
 
 File open_data_directory(const FileLogStoreOptions& options) {
@@ -84,11 +131,12 @@ File open_data_directory(const FileLogStoreOptions& options) {
     throw std::runtime_error("it is locked by another process");
   }
   if (!std::filesystem::exists(directory_path / kIdentityFileName)) {
-    write_identity(options, 0);
+    write_numbers(options, {.version = options.versions.min});
   }
-  const std::string stored = read_identity_line(options, 0);
+  const std::string stored = read_first_line(options);
   for (int version = kOldestFormatVersion; version <= kFormatVersion; ++version) {
     if (stored == format_identity(options, version)) {
+      check_version(options);
       return directory;
     }
   }
@@ -103,7 +151,7 @@ File open_data_directory(const FileLogStoreOptions& options) {
 }
 
 ReplicaIndex read_first_replica_count(const FileLogStoreOptions& options) {
-  const std::string line = read_identity_line(options, 0);
+  const std::string line = read_first_line(options);
   unsigned count = 0;
   const bool is_stored = absl::SimpleAtoi(line.substr(line.rfind(' ') + 1), &count) && count > 0 &&
                          count <= kMaxReplicaCount;
@@ -111,7 +159,7 @@ ReplicaIndex read_first_replica_count(const FileLogStoreOptions& options) {
 }
 
 bool has_earlier_format(const FileLogStoreOptions& options) {
-  return read_identity_line(options, 0) != format_identity(options);
+  return read_first_line(options) != format_identity(options);
 }
 
 path get_discarded_directory(const FileLogStoreOptions& options) {
@@ -154,13 +202,7 @@ void check_files_exist(const FileLogStoreOptions& options, const File& directory
 }
 
 replication::SiteIncarnation read_site_incarnation(const FileLogStoreOptions& options) {
-  const std::string line = read_identity_line(options, 1);
-  replication::SiteIncarnation incarnation = 0;
-  if (!line.empty() &&
-      !absl::SimpleAtoi(absl::StripPrefix(line, kIncarnationPrefix), &incarnation)) {
-    throw std::runtime_error(fmt::format("its IDENTITY file has the invalid line [{}]", line));
-  }
-  return incarnation;
+  return read_numbers(options).incarnation;
 }
 
 }  // namespace firmdb::storage

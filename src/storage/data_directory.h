@@ -7,7 +7,7 @@
 namespace firmdb::storage {
 
 /// Returns the locked directory. Throws std::runtime_error if another process has locked it, or if
-/// it belongs to another cluster or node, or has an unknown format version.
+/// it belongs to another cluster or node, or has a format or version that this build lacks.
 File open_data_directory(const FileLogStoreOptions& options);
 
 // These require the open directory.
@@ -33,5 +33,7 @@ ReplicaIndex read_first_replica_count(const FileLogStoreOptions& options);
 replication::SiteIncarnation read_site_incarnation(const FileLogStoreOptions& options);
 /// Durably stores `incarnation` and the current format version, which earlier builds refuse.
 void write_identity(const FileLogStoreOptions& options, replication::SiteIncarnation incarnation);
+/// Durably stores `version`, unless a higher one is stored.
+void raise_accepted_version(const FileLogStoreOptions& options, ClusterVersion version);
 
 }  // namespace firmdb::storage

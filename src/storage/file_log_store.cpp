@@ -183,6 +183,10 @@ class DirectoryStore final : public FileLogStore {
     background_.post_task([this, incarnation] { write_identity(options_, incarnation); });
   }
 
+  void write_accepted_version(ClusterVersion version) override {
+    background_.post_task([this, version] { raise_accepted_version(options_, version); });
+  }
+
   void write_file_state(replication::FileState state) override {
     background_.post_task([this, state] {
       write_status_file(options_.directory, state);
@@ -229,6 +233,10 @@ class DirectoryStore final : public FileLogStore {
 
   [[nodiscard]] std::string get_failure() const override { return signals_.get_failure(); }
   [[nodiscard]] std::string get_recovery_warning() const override { return recovery_warning_; }
+  [[nodiscard]] DiskSpace get_disk_space() const override {
+    const std::uint64_t capacity_bytes = capacity_bytes_;
+    return {capacity_bytes, available_bytes_, checkpoints_->get_current()->header.info.byte_count};
+  }
   [[nodiscard]] std::vector<std::pair<std::string_view, std::uint64_t>> get_counters()
       const override {
     return writer_->get_counters();
@@ -271,6 +279,11 @@ class DirectoryStore final : public FileLogStore {
         paths.push_back(checkpoint->path);
       }
       check_files_exist(options_, directory_, std::move(paths));
+      std::error_code error;
+      if (const auto space = std::filesystem::space(options_.directory, error); !error) {
+        available_bytes_ = space.available;
+        capacity_bytes_ = space.capacity;
+      }
       is_checking_files_ = false;
     });
   }
@@ -298,6 +311,8 @@ class DirectoryStore final : public FileLogStore {
   std::string recovery_warning_;
   std::chrono::steady_clock::time_point next_file_check_;
   std::atomic<bool> is_checking_files_ = false;
+  std::atomic<std::uint64_t> available_bytes_ = 0;
+  std::atomic<std::uint64_t> capacity_bytes_ = 0;
   std::atomic<replication::BranchId> durable_next_branch_ = 0;
 };
 

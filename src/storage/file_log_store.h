@@ -26,6 +26,8 @@ struct FileLogStoreOptions {
   ReplicaIndex replica_count = 1;
   /// Of the node's site. It decides which rows the shard owns.
   ShardIndex shard_count = 1;
+  /// A directory whose accepted version is not among these is refused.
+  VersionRange versions = get_build_versions();
   /// Called on the store's threads when an operation completes. It must make the event loop poll
   /// the replica, and stay callable until the store is destroyed.
   std::function<void()> wake_event_loop;
@@ -47,11 +49,21 @@ struct FileLogStoreOptions {
   std::function<replication::SiteIncarnation(const replication::StoredData&)> verify_old_data;
 };
 
+/// Of the file system that has the directory.
+struct DiskSpace {
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t available_bytes = 0;
+  /// The size of the latest checkpoint.
+  std::uint64_t checkpoint_bytes = 0;
+};
+
 /// The destructor waits for the I/O in progress and drops queued writes.
 class FileLogStore : public replication::LogStore {
  public:
   /// The corruption that was found and discarded at startup, or an empty string.
   [[nodiscard]] virtual std::string get_recovery_warning() const = 0;
+  /// Measured in the background several times a second, and all 0 before that.
+  [[nodiscard]] virtual DiskSpace get_disk_space() const = 0;
   /// Totals of syncs, bytes and sync time, by name.
   [[nodiscard]] virtual std::vector<std::pair<std::string_view, std::uint64_t>> get_counters()
       const = 0;

@@ -1,6 +1,8 @@
 find_package(nlohmann_json REQUIRED)
 firmdb_add_test(cluster firmdb_backup firmdb_session firmdb_test_support nlohmann_json::nlohmann_json)
 target_compile_definitions(cluster_test PRIVATE FIRMDB_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
+target_compile_definitions(cluster_test PRIVATE FIRMDB_NEXT_PROGRAM="$<TARGET_FILE:firmdb-next>")
+add_dependencies(cluster_test firmdb-next)
 if(FIRMDB_SANITIZERS)
   target_compile_definitions(cluster_test PRIVATE FIRMDB_HAS_SANITIZER)
 endif()

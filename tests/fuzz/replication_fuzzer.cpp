@@ -31,6 +31,7 @@ class Environment final : public Network, public LogStore, public StateMachine {
   [[nodiscard]] std::string get_failure() const override { return {}; }
   void write_site_incarnation(SiteIncarnation) override {}
   void write_file_state(FileState) override {}
+  void write_accepted_version(ClusterVersion) override {}
   void remove_discarded_data() override {}
   WriteSequence write_term(Term) override { return ++progress_.durable_sequence; }
   WriteSequence append_entry(LogPosition, ByteView) override {

@@ -80,6 +80,10 @@ class EchoClient : public Client {
                        Callback<std::optional<Error>> callback) override {
     callback(Error{});
   }
+  void advance_version(SiteId, ShardIndex, std::uint8_t, bool,
+                       Callback<std::optional<Error>> callback) override {
+    callback(Error{});
+  }
   StreamId follow_outcomes(const StreamOptions&, StreamHandler<Outcome>) override { return {}; }
   StreamId follow_changes(const StreamOptions&, StreamHandler<Change>) override { return {}; }
   void cancel_stream(StreamId) override {}

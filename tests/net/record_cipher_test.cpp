@@ -14,7 +14,7 @@ namespace {
 
 constexpr RecordSecret kFirstSecret{{1}, {2}};
 constexpr RecordSecret kSecondSecret{{3}, {4}};
-constexpr KeyUsage kMaxUsage = TransportOptions().max_key_usage;
+const KeyUsage kMaxUsage = TransportOptions().max_key_usage;
 
 Bytes encrypt_record(RecordCipher& cipher, ByteView plaintext) {
   Bytes datagram(plaintext.size() + kRecordOverheadBytes, '\0');

@@ -10,7 +10,7 @@ using testing::Optional;
 
 class VersionTest : public EndpointTest {
  protected:
-  TestProcess& start_node_with_versions(NodeId node, WireVersions versions) {
+  TestProcess& start_node_with_versions(NodeId node, VersionRange versions) {
     transport_.wire_versions = versions;
     return start_node(node);
   }

@@ -39,3 +39,4 @@ add_test(NAME sim.session_order_after_a_clock_step
          COMMAND firmdb-sim --seeds 43052852 --sharded-ratio 0)
 
 add_test(NAME sim.membership COMMAND firmdb-sim --variant membership --seeds 1..30 --jobs 2)
+add_test(NAME sim.upgrade COMMAND firmdb-sim --variant upgrade --seeds 1..30 --jobs 2)

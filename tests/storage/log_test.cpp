@@ -1,5 +1,6 @@
 #include <random>
 
+#include "storage/data_directory.h"
 #include "tests/storage/store_fixture.h"
 
 namespace firmdb::storage {
@@ -260,6 +261,25 @@ TEST_F(FormatVersionTest, KeepsVersion2IfRecoveryFails) {
   corrupt_text("<1:1>");
   EXPECT_NE(try_reopen(), "");
   EXPECT_EQ(test_support::read_file(identity_path_), format_identity(2));
+}
+
+TEST_F(FormatVersionTest, OpensOnlyWithTheAcceptedClusterVersion) {
+  options_.versions = {8, 9};
+  EXPECT_THAT(try_reopen(), HasSubstr("it has version 7, but this build needs at least version 8"));
+  options_.versions = {7, 8};
+  reopen_store();
+  EXPECT_EQ(test_support::read_file(identity_path_), format_identity(5));
+
+  raise_accepted_version(options_, 8);
+  write_identity(options_, 12);
+  raise_accepted_version(options_, 7);
+  EXPECT_EQ(test_support::read_file(identity_path_),
+            format_identity(5) + "incarnation 12\nversion 8\n");
+  options_.versions = {7, 7};
+  EXPECT_THAT(try_reopen(), HasSubstr("accepted version 8, but this build supports only"));
+  options_.versions = {8, 9};
+  reopen_store();
+  EXPECT_EQ(read_entry(1, 3), make_payload(1, 3));
 }
 
 TEST_F(FormatVersionTest, RefusesVersion1) {

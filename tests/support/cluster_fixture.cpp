@@ -36,12 +36,13 @@ config::ClusterConfig make_test_config(SiteId site_count, ReplicaIndex replica_c
   return config;
 }
 
-void ClusterFixture::start_cluster(config::ClusterConfig config) {
+void ClusterFixture::start_cluster(config::ClusterConfig config,
+                                   const std::filesystem::path& executable) {
   close_clients();
   cluster_.emplace(launcher::LocalClusterOptions{
       .cluster_file = get_directory() / fmt::format("cluster-{}/cluster.toml", cluster_count_++),
       .config = std::move(config),
-      .executable = get_firmdb_program(),
+      .executable = executable,
   });
   cluster_->start_nodes();
   cluster_->wait_until_ready(kTestTimeout);

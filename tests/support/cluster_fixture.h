@@ -22,7 +22,8 @@ config::ClusterConfig make_test_config(SiteId site_count, ReplicaIndex replica_c
 class ClusterFixture : public ::testing::Test {
  protected:
   /// Starts the nodes and waits until they are ready. Stops any earlier cluster of this test.
-  void start_cluster(config::ClusterConfig config);
+  void start_cluster(config::ClusterConfig config,
+                     const std::filesystem::path& executable = get_firmdb_program());
   /// Fails the test if a node has exited by itself, and prints the logs of a failed test.
   void TearDown() override;
 

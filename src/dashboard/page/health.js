@@ -52,6 +52,9 @@ export function renderHealth(state) {
   const health = STATES_BY_SEVERITY.find((candidate) => states.includes(candidate));
   renderHealthBadge(health, health);
   const warnings = [...problems.map(({ text }) => text), ...state.warnings];
-  const items = warnings.map((warning) => createElement("li", "warning", warning));
+  const items = [
+    ...warnings.map((warning) => createElement("li", "warning", warning)),
+    ...state.operations.map((operation) => createElement("li", "", `in progress: ${operation}`)),
+  ];
   replaceContent("warnings", ...(items.length ? items : [createElement("li", "muted", "none")]));
 }

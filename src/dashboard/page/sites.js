@@ -5,11 +5,13 @@ import { summarizeReadings } from "./statistics.js";
 const FEED_SILENCE_MS = 3000;
 
 function createNode(node) {
-  const element = createElement("div", "node", createElement("b", "", node.name), node.role);
-  element.dataset.state = node.role;
+  const label = node.is_diverged ? "diverged" : node.role;
+  const element = createElement("div", "node", createElement("b", "", node.name), label);
+  element.dataset.state = label;
   element.title = node.address;
   if (node.term !== undefined) {
     element.title += `, term ${node.term}, applied index ${node.applied_index}`;
+    element.title += `, version ${node.version}`;
   }
   return element;
 }
@@ -37,6 +39,14 @@ function createAdmission(site) {
     : createElement("div", "muted", "admitting all classes");
 }
 
+function createMembers({ nodes }) {
+  const versions = new Set(nodes.flatMap((node) => node.version ?? []));
+  const voters = nodes.filter((node) => node.role === "leader").map((node) => node.voters.join(" "));
+  const text = `version ${[...versions].sort((a, b) => a - b).join(" and ") || "unknown"}`;
+  const suffix = voters.length > 0 ? `, voters ${[...new Set(voters)].join(" / ")}` : "";
+  return createElement("div", "muted", text + suffix);
+}
+
 function createShards(site) {
   return Array.from({ length: site.shard_count }, (_, shard) => {
     const nodes = site.nodes.filter((node) => node.shard === shard);
@@ -54,6 +64,7 @@ export function renderSites(state) {
       "site",
       createElement("h3", "", `Site ${index}`, createElement("small", "", summary)),
       ...createShards(site),
+      createMembers(site),
       createFreshness(site.latest_readings, state.time_ms),
       createAdmission(site),
     );

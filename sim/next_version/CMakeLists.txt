@@ -1,0 +1,1 @@
+firmdb_add_library(sim_next_version firmdb_shard)

@@ -1,0 +1,8 @@
+// tests/next_version replaces this file, so it must define nothing else.
+#include "base/cluster_version.h"
+
+namespace firmdb {
+
+VersionRange get_build_versions() { return {.min = 7, .max = 7}; }
+
+}  // namespace firmdb
