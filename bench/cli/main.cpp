@@ -127,6 +127,10 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
       .add_flag("--external-faults", options.has_external_faults,
                 "The caller injects the workload's [[faults]]")
       ->needs(cluster);
+  command
+      .add_flag("--restart-stopped-nodes", options.restarts_stopped_nodes,
+                "Start a node again after the caller's SIGTERM, as for an upgrade")
+      ->excludes(cluster);
   for (CLI::Option* const option : add_local_cluster_options(command, options.test_cluster)) {
     option->excludes(cluster);
   }

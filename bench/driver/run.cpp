@@ -99,7 +99,7 @@ class Runner {
 
   void check_nodes() {
     if (cluster_) {
-      check_node_exits(cluster_->get_cluster());
+      check_node_exits(cluster_->get_cluster(), options_.restarts_stopped_nodes);
     }
   }
 
@@ -294,11 +294,13 @@ void check_interrupt(const std::atomic<bool>* is_interrupted) {
   }
 }
 
-void check_node_exits(launcher::LocalCluster& cluster) {
-  const std::vector<launcher::NodeExit> exits = cluster.get_processes().collect_exits();
-  if (!exits.empty()) {
-    throw std::runtime_error(fmt::format("node {} crashed: {}", config::format_node(exits[0].node),
-                                         exits[0].description));
+void check_node_exits(launcher::LocalCluster& cluster, bool restarts_stopped_nodes) {
+  for (const launcher::NodeExit& exit : cluster.get_processes().collect_exits()) {
+    if (!restarts_stopped_nodes || !exit.is_clean) {
+      throw std::runtime_error(
+          fmt::format("node {} crashed: {}", config::format_node(exit.node), exit.description));
+    }
+    cluster.get_processes().start_node(exit.node);
   }
 }
 

@@ -26,6 +26,8 @@ struct RunOptions {
   std::optional<WallTime> start_time;
   /// Number of I/O threads. 0: one for each CPU that the servers leave.
   std::uint32_t thread_count = 0;
+  /// Start a node again that has exited with code 0, as after an operator's SIGTERM.
+  bool restarts_stopped_nodes = false;
   /// Record each node's role with every usage sample.
   bool samples_roles = false;
   /// If not null, setting it ends the run with an exception.
@@ -35,7 +37,7 @@ struct RunOptions {
 /// Throws if `is_interrupted` is not null and is set.
 void check_interrupt(const std::atomic<bool>* is_interrupted);
 /// Throws if a node has exited other than by an injected fault.
-void check_node_exits(launcher::LocalCluster& cluster);
+void check_node_exits(launcher::LocalCluster& cluster, bool restarts_stopped_nodes = false);
 
 /// Returns the history of this generator's sites, without its `source`, and writes progress lines
 /// to `log`. Throws std::runtime_error if the run cannot be completed, as when a node crashes.

@@ -7,15 +7,15 @@ scores the run and checks its history as usual. Options that are not listed here
 """
 
 import argparse
-import os
 import re
 import socket
 import subprocess
 import sys
-import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
+
+from benchmark_run import find_node_cpus, run_benchmark
 
 
 class Operator:
@@ -66,14 +66,6 @@ class Operator:
         temporary_file.replace(self._cluster_file)
 
 
-def find_node_cpus(cluster_file: Path, site: int) -> set[int]:
-    """Returns the CPUs of a node's background threads, which exclude those of the leaders."""
-    log = next(cluster_file.parent.rglob(f"node-{site}.0.log")).read_text()
-    process_id = re.findall(r'"pid":(\d+)', log)[-1]
-    threads = Path(f"/proc/{process_id}/task").iterdir()
-    return max((os.sched_getaffinity(int(thread.name)) for thread in threads), key=len)
-
-
 def change_replicas(operator: Operator, arguments: argparse.Namespace) -> None:
     """Goes from 3 to 5 replicas and back, or moves one, with nodes that are already running."""
     site = arguments.site
@@ -98,29 +90,16 @@ def main() -> int:
     parser.add_argument("--at-s", type=int, default=5, help="second of the run at which to start")
     parser.add_argument("--hold-s", type=float, default=3, help="time with five voters")
     arguments, bench_options = parser.parse_known_args()
-    with ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=".")))
-        command = [arguments.programs / "firmdb-bench", "run", arguments.workload, "--runs=1"]
-        command += ["--data-directory", directory, "--keep-data", *bench_options]
-        bench = stack.enter_context(
-            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        )
-        stack.callback(bench.terminate)
-        is_changed = False
-        for line in bench.stdout or ():
-            print(line, end="", flush=True)
-            if not is_changed and re.match(rf" +{arguments.at_s}( +\d+){{5}}$", line):
-                cluster_file = next(directory.glob("*/cluster.toml")).absolute()
-                operator = Operator(
-                    arguments.programs / "firmdb", cluster_file, arguments.site, stack
-                )
-                cpus = find_node_cpus(cluster_file, arguments.site)
-                for index in (3, 4) if arguments.change == "resize" else (3,):
-                    operator.start_replica(index, cpus)
-                change_replicas(operator, arguments)
-                is_changed = True
-        exit_code = bench.wait()
-    return exit_code or int(not is_changed)
+
+    def run_change(cluster_file: Path, stack: ExitStack) -> None:
+        operator = Operator(arguments.programs / "firmdb", cluster_file, arguments.site, stack)
+        cpus = find_node_cpus(cluster_file, arguments.site)
+        for index in (3, 4) if arguments.change == "resize" else (3,):
+            operator.start_replica(index, cpus)
+        change_replicas(operator, arguments)
+
+    command = [arguments.programs / "firmdb-bench", "run", arguments.workload, *bench_options]
+    return run_benchmark(command, arguments.at_s, run_change)
 
 
 if __name__ == "__main__":

@@ -65,6 +65,7 @@ void NodeProcesses::start_node(NodeId node) {
     return;
   }
   slot.is_paused = false;
+  slot.last_usage = {};
   create_log_directory();
   plan_added_node(node, cpu_plan_);
   const NodeCpus& cpus = cpu_plan_[node];
@@ -158,8 +159,11 @@ std::vector<NodeExit> NodeProcesses::collect_exits() {
   std::vector<NodeExit> exits;
   for (auto& [node, slot] : slots_) {
     if (slot.process && slot.process->has_exited()) {
-      exits.push_back({node, fmt::format("node {} {}", config::format_node(node),
-                                         slot.process->describe_exit())});
+      exits.push_back(
+          {node,
+           fmt::format("node {} {}", config::format_node(node), slot.process->describe_exit()),
+           slot.process->get_exit_code() == 0});
+      add_cumulative_usage(slot.earlier_usage, slot.last_usage);
       slot.process.reset();
     }
   }
@@ -197,7 +201,9 @@ ResourceUsage NodeProcesses::get_usage(NodeId node) const {
   ResourceUsage usage;
   if (const auto entry = slots_.find(node); entry != slots_.end()) {
     if (entry->second.is_running()) {
-      usage = measure_process(entry->second.process->get_pid());
+      usage = entry->second.last_usage = measure_process(entry->second.process->get_pid());
+    } else if (entry->second.process) {
+      add_cumulative_usage(usage, entry->second.last_usage);
     }
     add_cumulative_usage(usage, entry->second.earlier_usage);
   }

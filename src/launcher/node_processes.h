@@ -39,6 +39,8 @@ struct NodeExit {
   NodeId node;
   /// The exit code or signal, and the end of the node's log.
   std::string description;
+  /// The exit code is 0.
+  bool is_clean = false;
 };
 
 class NodeProcesses {
@@ -73,7 +75,7 @@ class NodeProcesses {
   [[nodiscard]] std::vector<NodeId> list_active_nodes() const;
   /// nullopt: `node` is not running.
   [[nodiscard]] std::optional<pid_t> get_pid(NodeId node) const;
-  /// The cumulative fields include the node's earlier processes that were killed or stopped.
+  /// The cumulative fields include the node's earlier processes.
   [[nodiscard]] ResourceUsage get_usage(NodeId node) const;
   [[nodiscard]] std::filesystem::path get_log_file(NodeId node) const;
 
@@ -83,6 +85,8 @@ class NodeProcesses {
     bool is_paused = false;
     int stall_count = 0;
     ResourceUsage earlier_usage;
+    /// What get_usage() last measured of `process`.
+    mutable ResourceUsage last_usage;
 
     [[nodiscard]] bool is_running() const;
   };
