@@ -164,6 +164,37 @@ void use_speculative_guards(Random& random, Scenario& scenario) {
   scenario.transactions.operations.push_back(&get_operation("shift_balance"));
 }
 
+void use_wide_sheds(Random& random, Scenario& scenario) {
+  if (random.draw_boolean(0.5)) {
+    use_contended_guards(random, scenario);
+    scenario.faults.mean_interval = 100ms;
+    scenario.max_batch_size = 0;
+  }
+  EngineOptions& engine = scenario.cluster.engine;
+  engine.use_intents = true;
+  // The replay needs every change.
+  engine.outcome_retention_bytes = EngineOptions{}.outcome_retention_bytes;
+  engine.change_retention_bytes = EngineOptions{}.change_retention_bytes;
+  scenario.has_actuator = false;
+  scenario.burst_count = 0;
+  scenario.has_sheds = true;
+  std::vector<const Operation*> others;
+  for (const std::string_view name : {"shed_and_report", "shift_usage", "set_stage", "put_spare",
+                                      "delete_spares", "move_usage", "move_load", "derive_tag"}) {
+    others.push_back(&get_operation(name));
+  }
+  TransactionWorkloadOptions& transactions = scenario.transactions;
+  transactions.keys_per_site = random.draw_choice({3, 3, 3, 10, 10, 10, 300, 1100});
+  transactions.min_timeout = 60ms;
+  transactions.max_timeout = 300ms;
+  transactions.operations = draw_subset(random, others);
+  transactions.operations.push_back(&get_operation("shed_accounts"));
+  const std::size_t small_write_count =
+      transactions.operations.size() * (transactions.keys_per_site > 10 ? 12 : 2);
+  transactions.operations.insert(transactions.operations.end(), small_write_count,
+                                 &get_operation("add_balances"));
+}
+
 void use_meters(Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
   cluster.site_count = std::min<SiteId>(cluster.site_count, 3);
@@ -271,6 +302,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     use_meters(scenario);
   } else if (variant == Variant::kSpeculativeGuards) {
     use_speculative_guards(random, scenario);
+  } else if (variant == Variant::kWideSheds) {
+    use_wide_sheds(random, scenario);
   } else if (variant == Variant::kMembership) {
     use_spare_nodes(scenario.cluster);
   } else if (variant == Variant::kUpgrade) {

@@ -38,6 +38,8 @@ struct Scenario {
   bool has_speculative_rules = false;
   /// Adds an UpgradeOperator.
   bool has_upgrade = false;
+  /// Adds the operations of sim/model/shed_operations.h.
+  bool has_sheds = false;
   /// The `shard_range_size` of each table that has `id` as its shard column.
   std::map<std::string_view, std::int64_t> shard_range_sizes;
 };
@@ -69,6 +71,8 @@ enum class Variant : std::uint8_t {
   kMembership,
   /// Nodes change between this version and the next, and the upgrade is finalized.
   kUpgrade,
+  /// Range updates of up to thousands of rows, among small writes, inserts and deletes.
+  kWideSheds,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

@@ -73,9 +73,8 @@ class ProcedureWriter {
                     get_key_type(workload_)),
         "",
         fmt::format("    SELECT sum(used) INTO total FROM item WHERE {0};\n"
-                    "    UPDATE item SET payload = repeat('x', {1}) WHERE {0};\n",
-                    "site = p_site AND id >= p_first AND id <= p_last",
-                    workload_.actions.value_bytes));
+                    "    UPDATE item SET payload = payload WHERE {0};\n",
+                    "site = p_site AND id >= p_first AND id <= p_last"));
   }
 
   [[nodiscard]] std::string make_key_filter() const {

@@ -173,7 +173,7 @@ void read_background(TomlTable& table, Workload& workload) {
   background.rate_per_s = table.get_value("rate_per_s").get_number(0, kMaxRatePerS);
   background.sites = read_site_range(table, workload);
   background.keys_per_site =
-      read_key_range(table, workload, background.sites, program::kMaxWrittenRows);
+      read_key_range(table, workload, background.sites, program::kMaxInlineWrittenRows);
   background.hot_key_ratio = read_ratio(table, "hot_key_ratio");
   background.hot_keys =
       read_count(table, "hot_keys", background.hot_key_ratio > 0 ? 1 : 0, workload.keys.per_site);

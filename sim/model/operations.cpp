@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "sim/model/retry_rules.h"
+#include "sim/model/shed_operations.h"
 #include "sim/model/speculative_rules.h"
 
 namespace firmdb::sim {
@@ -19,8 +20,8 @@ std::span<const Operation> list_operations() {
 }
 
 const Operation& get_operation(std::string_view name) {
-  for (const std::span operations :
-       {list_operations(), list_retry_operations(), list_speculative_operations()}) {
+  for (const std::span operations : {list_operations(), list_retry_operations(),
+                                     list_speculative_operations(), list_shed_operations()}) {
     if (const auto operation = std::ranges::find(operations, name, &Operation::name);
         operation != operations.end()) {
       return *operation;

@@ -101,13 +101,14 @@ void ConflictManager::preempt_blocker(const AttemptId& victim, Criticality criti
 
 std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteView begin,
                                                   ByteView end, LockMode mode,
-                                                  Preemption preemption, Blockers& blockers) {
+                                                  Preemption preemption, Blockers& blockers,
+                                                  const state::RowOperation* write) {
   if (locks_.empty()) {
     return 0;
   }
   Blockers conflicts;
   const std::size_t examined_count =
-      locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts);
+      locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts, write);
   for (const AttemptHeader* holder : conflicts) {
     if (preemption != Preemption::kNone && should_preempt(requester, *holder, preemption)) {
       const program::KeyRange rows =
@@ -122,8 +123,8 @@ std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester
 }
 
 void ConflictManager::add_lock(const AttemptHeader& header, const program::KeyRange& range,
-                               LockMode mode) {
-  if (locks_.add_lock(header, range, mode, port_.log.get_clock())) {
+                               LockMode mode, program::ColumnMask columns) {
+  if (locks_.add_lock(header, range, mode, port_.log.get_clock(), columns)) {
     lock_expiries_.add_timer(port_.node.to_monotonic(header.deadline), header.id);
   }
 }

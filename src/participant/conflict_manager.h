@@ -64,8 +64,10 @@ class ConflictManager {
   /// in LockTable). Appends the others to `blockers`. Returns the result of
   /// LockTable::find_conflicts().
   std::size_t clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
-                                   LockMode mode, Preemption preemption, Blockers& blockers);
-  void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode);
+                                   LockMode mode, Preemption preemption, Blockers& blockers,
+                                   const state::RowOperation* write = nullptr);
+  void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
+                program::ColumnMask columns = program::kAllColumns);
 
   /// Records on the row `key` that a vote waits for its intents, so that a stream of lower-ranked
   /// attempts cannot starve it. These get no promise there, and with kExclusive no vote.

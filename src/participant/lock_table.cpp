@@ -8,7 +8,8 @@ constexpr std::size_t kMaxIndexedLocks = 32;
 }  // namespace
 
 std::size_t LockTable::find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
-                                      LockMode mode, Blockers& conflicts) const {
+                                      LockMode mode, Blockers& conflicts,
+                                      const state::RowOperation* write) const {
   const std::uint64_t search = ++search_count_;
   const auto list_holder = [&](const Holder& holder) {
     if (holder.header.transaction != requester &&
@@ -24,9 +25,14 @@ std::size_t LockTable::find_conflicts(const TransactionId& requester, ByteView b
       list_holder(*entry->second.holder);
     }
   }
+  const auto has_conflict = [&](const auto& columns_and_keys) {
+    const auto& [columns, keys] = columns_and_keys;
+    return keys.has_any_key(begin, end) && (write == nullptr || columns == program::kAllColumns ||
+                                            (get_written_columns(*write) & columns) != 0);
+  };
   for (const auto& [id, holder] : large_holders_) {
-    if ((mode == LockMode::kExclusive ? holder->locked_keys : holder->exclusive_keys)
-            .has_any_key(begin, end)) {
+    if (mode == LockMode::kExclusive ? std::ranges::any_of(holder->locked_keys, has_conflict)
+                                     : holder->exclusive_keys.has_any_key(begin, end)) {
       list_holder(*holder);
     }
   }
@@ -34,7 +40,7 @@ std::size_t LockTable::find_conflicts(const TransactionId& requester, ByteView b
 }
 
 bool LockTable::add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
-                         Timestamp clock) {
+                         Timestamp clock, program::ColumnMask columns) {
   const auto [entry, is_first] = holders_.try_emplace(header.id, Holder{header, clock});
   Holder& holder = entry->second;
   const auto is_same = [&](const Lock& lock) { return lock.mode == mode && lock.range == range; };
@@ -50,7 +56,7 @@ bool LockTable::add_lock(const AttemptHeader& header, const program::KeyRange& r
   }
   const bool adds_exclusive_keys =
       mode == LockMode::kExclusive && holder.exclusive_keys.add_range(range);
-  if (holder.locked_keys.add_range(range) || adds_exclusive_keys) {
+  if (holder.locked_keys[columns].add_range(range) || adds_exclusive_keys) {
     large_holders_.emplace(header.id, &holder);
     holder.locks.push_back({range, mode});
   }

@@ -28,7 +28,8 @@ class LockTable {
     /// The leading `locks` that are in the table's index: a few single keys. The two sets have the
     /// others, so that the locks of a large holder cost other requests one lookup.
     std::size_t indexed_count = 0;
-    KeyRangeSet locked_keys;
+    /// By the columns that were read.
+    absl::btree_map<program::ColumnMask, KeyRangeSet> locked_keys;
     KeyRangeSet exclusive_keys;
     /// The last find_conflicts() call that listed it.
     mutable std::uint64_t listed_in_search = 0;
@@ -39,11 +40,13 @@ class LockTable {
 
   /// Appends the other holders whose locks conflict with `mode` on the keys in [begin, end), or on
   /// the key `begin` if `end` is empty. Returns the number of grants and holders that it examined.
+  /// `write` is set for a vote, which passes the locks on columns that it does not write.
   std::size_t find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
-                             LockMode mode, Blockers& conflicts) const;
-  /// Returns true if this is the attempt's first lock.
+                             LockMode mode, Blockers& conflicts,
+                             const state::RowOperation* write = nullptr) const;
+  /// Returns true if this is the attempt's first lock. A single key is locked with all columns.
   bool add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
-                Timestamp clock = {});
+                Timestamp clock = {}, program::ColumnMask columns = program::kAllColumns);
   /// Returns false if the attempt has no lock.
   bool release_locks(const AttemptId& attempt);
 

@@ -1,6 +1,6 @@
 #include "participant/range_read.h"
 
-#include "program/expression.h"
+#include "participant/used_columns.h"
 #include "state/row_edit.h"
 
 namespace firmdb::participant {
@@ -9,22 +9,6 @@ namespace {
 constexpr std::size_t kMaxBlockers = 64;
 constexpr std::size_t kMaxPageRows = 16'384;
 constexpr std::size_t kMaxPageBytes = std::size_t{1} << 20U;
-
-/// Returns `row` up to the last of `columns`, with NULL in the other columns. It is in `writer`.
-[[gnu::noinline]] ByteView project_row(ByteView row, program::ColumnMask columns,
-                                       ByteWriter& writer) {
-  const std::size_t stored_count = ByteReader(row).read_varint();
-  absl::InlinedVector<program::Datum, 16> cells(
-      program::count_leading_columns(columns, stored_count));
-  program::decode_cells(row, cells);
-  writer.clear();
-  writer.write_varint(cells.size());
-  for (std::size_t index = 0; index < cells.size(); ++index) {
-    const bool is_needed = (columns & program::get_column_bit(index)) != 0;
-    program::encode_datum(writer, is_needed ? cells[index] : program::Datum{});
-  }
-  return writer.get_view();
-}
 
 bool has_stepped(const RangeRead& read) {
   return read.step_offset + read.forward_offset > Duration();
@@ -87,16 +71,48 @@ program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry, ByteW
   const state::Version version = read.store.find_version(entry, read.reader.position.first);
   const WallTime stored_expiry =
       version.expires_at != WallTime() ? convert_hold_off_time(read, version) : WallTime();
-  if (read.page_columns != 0 && entry.overlay == nullptr && !version.row.empty()) [[unlikely]] {
-    // The home allocates a cell for each omitted column too.
-    read.byte_count += ByteReader(version.row).read_varint();
-    return {project_row(version.row, read.page_columns, scratch), version.timestamp, stored_expiry};
-  }
   program::StoredRow result{version.row, version.timestamp, stored_expiry};
   if (entry.overlay != nullptr) {
     apply_intents(read, entry, result, scratch);
   }
   return result;
+}
+
+/// Whether the used columns of `row`, which a validation has found, are as they were read.
+bool has_unchanged_columns(const RangeRead& read, const state::RowEntry& entry,
+                           const program::StoredRow& row) {
+  // Invariant (P3): a version has no transaction id, so one at the commit timestamp may follow the
+  // reader, and hide a change that precedes it.
+  if (row.version >= read.reader.position.first ||
+      *read.earlier_read_at < read.store.get_oldest_readable()) {
+    return false;
+  }
+  // Its blockers are among those of `read`.
+  RangeRead earlier{read.store,
+                    Reader::make_snapshot(read.reader.transaction, *read.earlier_read_at)};
+  earlier.reader.columns = read.reader.columns;
+  ByteWriter scratch;
+  return have_equal_columns(read_row(earlier, entry, scratch).row, row.row, read.reader.columns,
+                            read.row_padding);
+}
+
+/// read_row() for a reader of `columns` only. In a validation, a row whose used columns are
+/// unchanged has the timestamp of the read as its version.
+[[gnu::noinline]] program::StoredRow read_columns(RangeRead& read, const state::RowEntry& entry,
+                                                  program::ColumnMask columns, ByteWriter& scratch,
+                                                  ByteWriter& projection) {
+  program::StoredRow row = read_row(read, entry, scratch);
+  if (read.earlier_read_at) {
+    if (row.version > *read.earlier_read_at && has_unchanged_columns(read, entry, row)) {
+      row.version = *read.earlier_read_at;
+      ++read.cost;
+    }
+  } else if (!row.row.empty()) {
+    // The home allocates a cell for each omitted column too.
+    read.byte_count += ByteReader(row.row).read_varint();
+    row.row = project_row(row.row, columns, projection);
+  }
+  return row;
 }
 
 bool is_old_sample(const state::Version& version, const program::OldSamples& filter) {
@@ -266,14 +282,23 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
     visit_sensors(*this, unread, scratch, visit_key);
     return;
   }
+  reader.columns = get_used_columns(sample_filter);
+  const program::ColumnMask columns =
+      reader.columns == program::kAllColumns && page_columns != 0 ? page_columns : reader.columns;
+  ByteWriter projection;
   store.visit_range(unread, [&](const state::RowEntry& entry) {
     if (is_below_fence && has_later_write(entry, reader.position.first)) [[unlikely]] {
       failure = site::Cause::kSnapshotBelowFence;
       return false;
     }
-    return visit_key(state::RowStore::Map::get_key(entry),
-                     [&] { return read_row(*this, entry, scratch); });
+    return visit_key(state::RowStore::Map::get_key(entry), [&] {
+      return columns == program::kAllColumns
+                 ? read_row(*this, entry, scratch)
+                 : read_columns(*this, entry, columns, scratch, projection);
+    });
   });
+  // The guards of a validation use the same reader.
+  reader.columns = program::kAllColumns;
 }
 
 }  // namespace firmdb::participant

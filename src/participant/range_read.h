@@ -46,6 +46,8 @@ struct RangeRead {
   program::SampleFilter sample_filter;
   /// In a validation: the timestamp at which the next range was read.
   std::optional<Timestamp> earlier_read_at;
+  /// With that and program::UsedColumns: program::Table::row_padding, if the site knows it.
+  ByteView row_padding;
   WallTime steady_time;
 
   std::optional<site::Cause> failure;

@@ -57,6 +57,13 @@ std::vector<program::TableValidity> list_newer_validities(const program::Catalog
   return validities;
 }
 
+/// `catalog` may be nullptr.
+ByteView find_row_padding(const program::Catalog* catalog, ByteView key) {
+  const program::Table* table =
+      catalog != nullptr ? catalog->find_table(program::get_table_id(key)) : nullptr;
+  return table != nullptr ? ByteView(table->row_padding) : ByteView();
+}
+
 /// Appends the site::ReadResult of an item whose `rows` follow `earlier_rows`.
 void encode_result(ByteWriter& writer, std::uint32_t index, const program::StoredRows& earlier_rows,
                    const program::StoredRows& rows) {
@@ -267,7 +274,8 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
     if (!blockers.empty()) {
       break;
     }
-    conflicts_.add_lock(request.header, program::KeyRange::copy_view(item.range), item.lock);
+    conflicts_.add_lock(request.header, program::KeyRange::copy_view(item.range), item.lock,
+                        get_used_columns(item.sample_filter));
   }
   context_.node.charge_rows(cost, 0);
   if (index == request.items.size()) {
@@ -588,6 +596,9 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
     const std::size_t earlier_row_count = read.row_count;
     read.sample_filter = validated.sample_filter;
     read.earlier_read_at = validated.read_at;
+    if (std::holds_alternative<program::UsedColumns>(validated.sample_filter)) {
+      read.row_padding = find_row_padding(get_catalog_(), validated.range.begin);
+    }
     read.read_range(validated.range, validated.row_limit, nullptr);
     // A range without rows takes time too.
     ++read.cost;

@@ -12,6 +12,11 @@ PendingWrites list_pending_writes(const state::RowEntry& row, const std::optiona
     if (reader && (!intent->operation.kind || !reader->may_follow(*intent->owner))) {
       continue;
     }
+    // Invariant: no assignment depends on another column, so the later writes are still exact.
+    if (reader && reader->columns != program::kAllColumns &&
+        (get_written_columns(intent->operation) & reader->columns) == 0) {
+      continue;
+    }
     follows_undecided = follows_undecided || !is_committed;
     if (intent->operation.kind) {
       (follows_undecided ? writes.uncertain : writes.exact).push_back(intent);

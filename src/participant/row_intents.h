@@ -3,6 +3,7 @@
 
 #include "participant/prepared_vote.h"
 #include "participant/running_bounds.h"
+#include "participant/used_columns.h"
 
 namespace firmdb::participant {
 
@@ -35,6 +36,8 @@ inline std::span<const RowIntents::Entry> list_intents(const state::RowEntry& ro
 struct Reader {
   TransactionId transaction;
   SerialPosition position;
+  /// It ignores the updates that assign none of these.
+  program::ColumnMask columns = program::kAllColumns;
 
   /// A reader that follows every writer at `timestamp`.
   static Reader make_snapshot(const TransactionId& transaction, Timestamp timestamp) {

@@ -88,7 +88,8 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
     if (intent.operation.kind && !check.cause) {
       conflicts_.clear_lock_conflicts(
           attempt.header, intent.operation.key, {}, LockMode::kExclusive,
-          attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked, check.blockers);
+          attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked, check.blockers,
+          &intent.operation);
     }
   }
   return check;

@@ -12,11 +12,12 @@ namespace firmdb::program {
 namespace {
 
 bool check_nulls_and_size(Execution& execution, const Table& table, const Datum* cells,
-                          std::size_t max_bytes = kMaxRowBytes) {
+                          std::size_t max_bytes = kMaxRowBytes, ColumnMask columns = kAllColumns) {
   std::size_t byte_count = 0;
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     byte_count += kBytesPerColumn + cells[index].text_bytes;
-    if (cells[index].is_null() && table.columns[index].is_not_null) {
+    if (cells[index].is_null() && table.columns[index].is_not_null &&
+        (columns & get_column_bit(index)) != 0) {
       execution.set_error(
           Reason::kConstraintViolation,
           R"(null value in column "{}" of relation "{}" violates not-null constraint)",
@@ -32,10 +33,12 @@ bool check_nulls_and_size(Execution& execution, const Table& table, const Datum*
 
 }  // namespace
 
-bool check_constraints(Execution& execution, const Table& table, const Datum* cells) {
-  check_nulls_and_size(execution, table, cells);
+bool check_constraints(Execution& execution, const Table& table, const Datum* cells,
+                       ColumnMask columns) {
+  check_nulls_and_size(execution, table, cells, kMaxRowBytes, columns);
   for (const CheckConstraint& check : table.code->checks) {
-    if (evaluate_check(execution, *check.condition, cells).is_boolean(false)) {
+    if ((columns == kAllColumns || (check.condition->columns & columns) != 0) &&
+        evaluate_check(execution, *check.condition, cells).is_boolean(false)) {
       execution.set_error(Reason::kConstraintViolation, "{}", check.message);
     }
   }

@@ -5,8 +5,10 @@
 
 namespace firmdb::program {
 
-/// Checks NOT NULL, CHECK and kMaxRowBytes on known `cells`. Returns false if the run has failed.
-bool check_constraints(Execution& execution, const Table& table, const Datum* cells);
+/// Checks kMaxRowBytes on known `cells`, and the NOT NULL and CHECK constraints that involve
+/// `columns`. Returns false if the run has failed.
+bool check_constraints(Execution& execution, const Table& table, const Datum* cells,
+                       ColumnMask columns = kAllColumns);
 
 /// Checks only NOT NULL. A CHECK can have another result than when the row was committed, and a
 /// hold-off or the defaults of added columns can exceed kMaxRowBytes.

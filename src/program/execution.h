@@ -106,16 +106,6 @@ struct Execution {
     }
   }
 
-  void check_written_rows(std::size_t row_count) {
-    if (row_count > kMaxWrittenRows && !error) [[unlikely]] {
-      is_error_speculative = has_symbols;  // The row of an intent may not exist.
-      set_error(Reason::kLimitExceeded,
-                "transaction writes more than {} rows; use COPY outside a transaction block, or "
-                "split it by key ranges",
-                kMaxWrittenRows);
-    }
-  }
-
   void charge_result_bytes(std::size_t byte_count) {
     result_bytes += byte_count;
     if (result_bytes > kMaxResultBytes) {

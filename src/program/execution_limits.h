@@ -28,10 +28,17 @@ inline constexpr std::size_t kMaxIdempotencyKeyBytes = 64;
 /// Immediate and deferred children.
 inline constexpr std::size_t kMaxInlineChildren = 8192;
 
-/// These four apply to a whole transaction. A shard prepares and applies its rows in single steps,
-/// which must stay far below the election timeout: journal/large-statements.md.
-inline constexpr std::size_t kMaxWrittenRows = 1024;
-inline constexpr std::size_t kMaxWrittenBytes = std::size_t{1} << 20U;
+/// A run that writes more rows leaves the shard's thread.
+inline constexpr std::size_t kMaxInlineWrittenRows = 1024;
+
+/// The rest apply to a whole transaction.
+inline constexpr std::size_t kMaxWrittenRows = 32'768;
+inline constexpr std::size_t kMaxWrittenBytes = std::size_t{4} << 20U;
+/// A shard votes on its part in one step, which must stay far below the election timeout:
+/// journal/wide-transactions.md. Home copies the writes of a block for each of its statements, so
+/// these two also limit their total.
+inline constexpr std::size_t kMaxShardWrittenRows = 2048;
+inline constexpr std::size_t kMaxShardWrittenBytes = std::size_t{1} << 20U;
 inline constexpr std::size_t kMaxTriggers = 256;
 /// Further conditions are evaluated by exact reads.
 inline constexpr std::size_t kMaxGuardBytes = std::size_t{256} << 10U;

@@ -8,6 +8,7 @@
 #include "program/result.h"
 #include "program/row_store.h"
 #include "program/statement_trace.h"
+#include "program/write_limits.h"
 
 namespace firmdb::program {
 namespace {
@@ -76,6 +77,7 @@ ExecutionResult run_execution(const ExecutionContext& context, ReadSource& sourc
   body(execution);
   if (!store.has_pending_reads()) {
     finalize_readings(execution);
+    check_shard_writes(execution, store.get_written_bytes());
   }
   // Invariant: a run completes only if it has run every statement on known values.
   if (!store.has_pending_reads() && (execution.is_suspended || execution.has_unknown_value)) {

@@ -326,7 +326,27 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   if (scan.skips_unreachable_sites) [[unlikely]] {
     remove_skipped_sites(execution.context->skipped_sites, plan);
   }
+  if (!scan.is_for_update) {
+    narrow_ranges(execution, *scan.table, scan.columns, false, plan);
+  }
   return true;
+}
+
+bool narrow_ranges(const Execution& execution, const Table& table, ColumnMask columns,
+                   bool is_for_update, std::span<PlannedRead> plan) {
+  if (!execution.context->use_intents || table.kind != TableKind::kDurable) {
+    return false;
+  }
+  bool has_range = false;
+  for (PlannedRead& read : plan) {
+    if (!read.request.range.is_point()) {
+      read.request.sample_filter =
+          UsedColumns{columns | get_key_mask(table) | get_column_bit(table.site_column)};
+      read.request.is_for_update = is_for_update;
+      has_range = true;
+    }
+  }
+  return has_range;
 }
 
 }  // namespace firmdb::program

@@ -37,7 +37,10 @@ LookupReader::Window* LookupReader::find_or_add_window(const Table& table,
     if (const auto [entry, is_new] = windows.try_emplace(begin); is_new) {
       entry->second.request = {request.site,
                                {entry->first, execution_.arena.copy_text(make_prefix_end(prefix))}};
-      entry->second.request.sample_filter = request.sample_filter;
+      // The lookups that share a window may use different columns.
+      if (!std::holds_alternative<UsedColumns>(request.sample_filter)) {
+        entry->second.request.sample_filter = request.sample_filter;
+      }
       entry->second.request.shard_index = request.shard_index;
       entry->second.rows = execution_.store->request_rows(entry->second.request);
     }

@@ -3,8 +3,10 @@
 #include "program/intents.h"
 #include "program/key.h"
 #include "program/paged_scan.h"
+#include "program/rule_index.h"
 #include "program/template_recorder.h"
 #include "program/triggers.h"
+#include "program/write_limits.h"
 
 namespace firmdb::program {
 namespace {
@@ -45,7 +47,7 @@ class Modification {
   /// Fails early if each of `row_count` rows is a write, and they are too many.
   void check_inserted_rows(std::size_t row_count) {
     if (query_.conflict_action != ConflictAction::kIgnore && query_.scan.filter == nullptr) {
-      execution_.check_written_rows(row_count);
+      check_written_rows(execution_, row_count);
     }
   }
 
@@ -161,6 +163,7 @@ class Modification {
     if (!plan_reads(execution_, query_.scan, plan)) {
       return false;
     }
+    narrow_reads(plan);
     if (query_.is_pageable) {
       return modify_ranges(plan);
     }
@@ -175,6 +178,27 @@ class Modification {
       }
     }
     return is_known;
+  }
+
+  void narrow_reads(ReadPlan& plan) {
+    if (std::ranges::all_of(plan, [](const auto& read) { return read.request.range.is_point(); })) {
+      return;
+    }
+    const bool is_update = query_.kind == QueryKind::kUpdate;
+    const ColumnMask written_columns = is_update ? query_.updated_columns : kAllColumns;
+    ColumnMask columns = query_.used_columns;
+    if (table_.rule_index != nullptr) {
+      columns |= select_row_columns(
+          table_,
+          table_.rule_index->get_used_cells(is_update ? RuleEvent::kUpdate : RuleEvent::kDelete));
+    }
+    // Two runs of a statement that does not write what it reads cannot invalidate each other.
+    const bool needs_lock = !is_update || (columns & written_columns) != 0;
+    // The constraints of all columns that share the last bit are checked together.
+    columns |= query_.updated_columns & get_column_bit(kLastMaskBit);
+    if (narrow_ranges(execution_, table_, columns, needs_lock, plan)) {
+      checked_columns_ = written_columns;
+    }
   }
 
   bool modify_ranges(std::span<const PlannedRead> plan) {
@@ -208,7 +232,7 @@ class Modification {
         return false;
       }
     }
-    if (!check_constraints(execution_, table_, cells)) {
+    if (!check_constraints(execution_, table_, cells, checked_columns_)) {
       return false;
     }
     const Write* const write = execution_.store->find_write(row);
@@ -263,6 +287,8 @@ class Modification {
   const Query& query_;
   const Table& table_;
   QueryResult& result_;
+  /// If the rows lack columns, only the constraints on these are checked. The site checks the size.
+  ColumnMask checked_columns_ = kAllColumns;
   std::vector<std::variant<RowChange, LazyUpdate>> events_;
 };
 

@@ -76,7 +76,16 @@ struct OldSamples {
   bool operator==(const OldSamples&) const = default;
 };
 
-using SampleFilter = std::variant<std::monostate, UnexpiredSamples, OldSamples>;
+/// For a key range of a durable table: the reader depends only on which rows exist, and on these
+/// columns. An update of the others neither delays nor invalidates the read, and they are NULL.
+struct UsedColumns {
+  /// A ColumnMask that includes the primary key.
+  std::uint64_t mask = 0;
+
+  bool operator==(const UsedColumns&) const = default;
+};
+
+using SampleFilter = std::variant<std::monostate, UnexpiredSamples, OldSamples, UsedColumns>;
 
 struct ReadRequest {
   SiteId site = 0;
@@ -91,7 +100,7 @@ struct ReadRequest {
   std::uint64_t page_columns = 0;
   /// If `site` does not answer, the program runs again without this read.
   bool is_optional = false;
-  /// For a reading table. It requires that `row_limit` is 0.
+  /// One for a reading table requires that `row_limit` is 0.
   SampleFilter sample_filter;
   /// RowStore sets it, in one copy of a statement's request for each shard that has a part of it.
   ShardIndex shard_index = 0;

@@ -172,6 +172,8 @@ struct Query {
   ColumnMask intent_columns = 0;
   /// The columns that the intent operands use.
   ColumnMask operand_columns = 0;
+  /// The stored values that an UPDATE or a DELETE depends on, apart from its table's rules.
+  ColumnMask used_columns = kAllColumns;
   /// Set if the next statement is IF NOT FOUND THEN RAISE EXCEPTION.
   std::optional<Raise> not_found_error;
 

@@ -11,22 +11,12 @@
 #include "program/missing_data.h"
 #include "program/operators.h"
 #include "program/template_recorder.h"
+#include "program/write_limits.h"
 
 namespace firmdb::program {
 namespace {
 
 constexpr std::size_t kLinearHandleCount = 8;
-/// Upper bound on the encoding of a Write or an Assignment without its strings.
-constexpr std::size_t kOverheadBytes = 16;
-
-std::size_t estimate_bytes(const Write& write) {
-  std::size_t byte_count = kOverheadBytes + write.key.size() + write.row.size();
-  for (const Assignment& assignment : write.assignments) {
-    const auto* const text = std::get_if<std::string>(&assignment.operand);
-    byte_count += kOverheadBytes + (text == nullptr ? 0 : text->size());
-  }
-  return byte_count;
-}
 
 void insert_table(absl::InlinedVector<const Table*, 4>& tables, const Table* table) {
   if (!absl::c_linear_search(tables, table)) {
@@ -59,7 +49,7 @@ RowStore::RowStore(Execution& execution, ReadSource& source)
     : execution_(execution), source_(source), writes_(execution.effects->writes) {
   for (std::uint32_t index = 0; index < writes_.size(); ++index) {
     const Write& write = writes_[index];
-    written_bytes_ += estimate_bytes(write);
+    written_bytes_ += estimate_write_bytes(write);
     if (const Table* table = execution.context->catalog->find_table(get_table_id(write.key))) {
       get_handle(*table, write.site, write.key).write_index = index;
       insert_table(written_tables_, table);
@@ -194,7 +184,11 @@ RowHandle* RowStore::find_locking_handle(const Table& table, const ReadRequest& 
 [[gnu::flatten]] bool RowStore::read_rows(const Table& table, const ReadRequest& request,
                                           ColumnMask columns, RowList& rows, ByteView* next_key) {
   const bool is_written = absl::c_linear_search(written_tables_, &table);
-  columns = is_written ? kAllColumns : columns;
+  if (const auto* const used = std::get_if<UsedColumns>(&request.sample_filter)) {
+    columns = used->mask;
+  } else if (is_written) {
+    columns = kAllColumns;
+  }
   const std::size_t first_index = rows.size();
   ByteView end_key;
   bool is_known = false;
@@ -265,23 +259,22 @@ Datum* RowStore::decode_put(const Table& table, const Write& write) {
 template <typename Editor>
 void RowStore::edit_write(RowHandle& row, WriteKind kind, Editor edit) {
   if (row.write_index) {
-    written_bytes_ -= estimate_bytes(writes_[*row.write_index]);
+    written_bytes_ -= estimate_write_bytes(writes_[*row.write_index]);
   } else {
     row.write_index = writes_.size();
     writes_.reserve(kLinearHandleCount / 2);
     writes_.push_back({row.site, Key(row.key)});
     insert_table(written_tables_, row.table);
-    execution_.check_written_rows(writes_.size());
+    check_written_rows(execution_, writes_.size());
   }
   row.returning_query = nullptr;
   Write& write = writes_[*row.write_index];
   edit(write);
   write.kind = kind;
-  const std::size_t byte_count = estimate_bytes(write);
+  const std::size_t byte_count = estimate_write_bytes(write);
   written_bytes_ += byte_count;
-  if (execution_.charge_bytes(byte_count) && written_bytes_ > kMaxWrittenBytes) {
-    execution_.set_error(Reason::kLimitExceeded, "transaction writes more than {} bytes",
-                         kMaxWrittenBytes);
+  if (execution_.charge_bytes(byte_count)) {
+    check_written_bytes(execution_, written_bytes_);
   }
 }
 

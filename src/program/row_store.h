@@ -85,6 +85,8 @@ class RowStore {
   void mark_unknown(const Table& table);
   [[nodiscard]] bool is_unknown(const Table& table) const;
 
+  [[nodiscard]] std::size_t get_written_bytes() const { return written_bytes_; }
+
   void mark_pending() { has_pending_reads_ = true; }
   [[nodiscard]] bool has_pending_reads() const { return has_pending_reads_; }
 

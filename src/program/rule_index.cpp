@@ -27,6 +27,44 @@ absl::InlinedVector<RuleIndex::Action, 2> list_actions(const Rule& rule) {
 
 }  // namespace
 
+ColumnMask get_action_columns(const TriggerCall& call) {
+  ColumnMask columns = 0;
+  const auto add_columns = [&](const auto& expressions) {
+    for (const Expression* expression : expressions) {
+      columns |= expression != nullptr ? expression->columns : 0;
+    }
+  };
+  add_columns(call.action.arguments);
+  add_columns(std::array{call.criticality, call.deadline, call.extension, call.site,
+                         call.contingency_reserve});
+  if (call.contingency) {
+    add_columns(call.contingency->arguments);
+  }
+  return columns;
+}
+
+ColumnMask get_used_cells(const Rule& rule) {
+  const Expression* const condition = rule.code->condition;
+  return (condition != nullptr ? condition->columns : 0) | get_action_columns(rule.code->action);
+}
+
+ColumnMask select_row_columns(const Table& table, ColumnMask cells) {
+  // The arithmetic shift repeats the last bit, which stands for all further cells.
+  const std::size_t column_count = table.columns.size();
+  const auto old_cells = static_cast<ColumnMask>(static_cast<std::int64_t>(cells) >>
+                                                 std::min(column_count, kLastMaskBit));
+  return (cells | old_cells) &
+         (column_count > kLastMaskBit ? kAllColumns : get_column_bit(column_count) - 1);
+}
+
+ColumnMask RuleIndex::get_used_cells(RuleEvent event) const {
+  ColumnMask cells = 0;
+  for (const auto& [use, count] : cell_use_counts_) {
+    cells |= use.first == event ? use.second : 0;
+  }
+  return cells;
+}
+
 const RuleIndex::CandidateList* RuleIndex::Group::find_list(const Datum* cells) const {
   if (columns.empty()) {
     return &unkeyed_candidates;
@@ -58,6 +96,7 @@ RuleIndex::Group& RuleIndex::find_or_add_group(RuleEvent event,
 
 std::size_t RuleIndex::add_rule(const Rule& rule) {
   ++rule_counts_[get_schedule(rule)];
+  ++cell_use_counts_[{rule.event, program::get_used_cells(rule)}];
   for (const Action& action : list_actions(rule)) {
     ++action_counts_[action];
   }
@@ -80,6 +119,10 @@ void RuleIndex::remove_rule(const Rule& rule) {
   history_rule_count_ -= rule.needs_every_sample ? 1 : 0;
   if (--rule_counts_[get_schedule(rule)] == 0) {
     rule_counts_.erase(get_schedule(rule));
+  }
+  if (const std::pair use(rule.event, program::get_used_cells(rule));
+      --cell_use_counts_[use] == 0) {
+    cell_use_counts_.erase(use);
   }
   for (const Action& action : list_actions(rule)) {
     if (--action_counts_[action] == 0) {

@@ -12,6 +12,12 @@ namespace firmdb::program {
 
 class ConditionGraph;
 
+/// These two return the cells of a rule's row, which for an update is NEW and then OLD.
+ColumnMask get_action_columns(const TriggerCall& call);
+ColumnMask get_used_cells(const Rule& rule);
+/// The columns of `table` that such `cells` are from.
+ColumnMask select_row_columns(const Table& table, ColumnMask cells);
+
 class RuleIndex {
  public:
   /// An event, and the repeat interval if it is kExpiry or kTimer.
@@ -46,6 +52,8 @@ class RuleIndex {
     return action_counts_;
   }
   [[nodiscard]] bool has_rules(RuleEvent event) const;
+  /// The union of program::get_used_cells() for the rules of `event`.
+  [[nodiscard]] ColumnMask get_used_cells(RuleEvent event) const;
   /// Whether any rule has Rule::needs_every_sample.
   [[nodiscard]] bool needs_sample_history() const { return history_rule_count_ > 0; }
   [[nodiscard]] std::size_t count_copied_entries() const;
@@ -82,6 +90,7 @@ class RuleIndex {
   std::vector<Group> groups_;
   absl::btree_map<Schedule, std::size_t> rule_counts_;
   absl::btree_map<Action, std::size_t> action_counts_;
+  absl::btree_map<std::pair<RuleEvent, ColumnMask>, std::size_t> cell_use_counts_;
   std::size_t history_rule_count_ = 0;
   /// Null, or of the candidates of the group that can have one.
   std::shared_ptr<const ConditionGraph> graph_;

@@ -186,9 +186,10 @@ std::unique_ptr<const TemplatePath> TemplateRecorder::finish_path() {
   }
   const std::size_t guard_value_count =
       path_->guards.size() + (path_->term_count * 2 * (1 + max_key_column_count_));
-  path_->max_value_bytes = std::min({kMaxRowBytes / max_column_count_,
-                                     (kMaxWrittenBytes - padding_bytes) / (1 + path_->value_count),
-                                     kMaxGuardBytes / (1 + guard_value_count)});
+  path_->max_value_bytes =
+      std::min({kMaxRowBytes / max_column_count_,
+                (kMaxShardWrittenBytes - padding_bytes) / (1 + path_->value_count),
+                kMaxGuardBytes / (1 + guard_value_count)});
   path_->max_value_bytes =
       std::min(path_->max_value_bytes,
                (kMaxResultBytes - execution_.result_bytes) / (1 + path_->result_registers.size()));

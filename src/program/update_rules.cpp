@@ -11,22 +11,6 @@
 namespace firmdb::program {
 namespace {
 
-ColumnMask get_action_columns(const TriggerCall& call) {
-  ColumnMask columns = 0;
-  const auto add_columns = [&](const auto& expressions) {
-    for (const Expression* expression : expressions) {
-      columns |= expression != nullptr ? expression->columns : 0;
-    }
-  };
-  add_columns(call.action.arguments);
-  add_columns(std::array{call.criticality, call.deadline, call.extension, call.site,
-                         call.contingency_reserve});
-  if (call.contingency) {
-    add_columns(call.contingency->arguments);
-  }
-  return columns;
-}
-
 void set_key_cells(Execution& execution, const RowHandle& row, Datum* cells) {
   const Table& table = *row.table;
   const Row key = decode_key(table, row.site, row.key);
@@ -82,13 +66,11 @@ LazyUpdate find_update_rules(Execution& execution, RowHandle& row) {
   std::copy_n(update.cells, column_count, update.cells + column_count);
   ColumnMask cells = 0;
   for (const Rule* rule : update.rules) {
-    const Expression* const condition = rule->code->condition;
-    cells |=
-        (condition != nullptr ? condition->columns : 0) | get_action_columns(rule->code->action);
+    cells |= get_used_cells(*rule);
   }
+  const ColumnMask columns = select_row_columns(table, cells);
   for (std::size_t column = 0; column < column_count; ++column) {
-    if (update.cells[column].is_null() &&
-        (cells & (get_column_bit(column) | get_column_bit(column_count + column))) != 0) {
+    if (update.cells[column].is_null() && (columns & get_column_bit(column)) != 0) {
       update.columns |= get_column_bit(column);
     }
   }

@@ -192,7 +192,7 @@ std::optional<CopyLoader::Batch> CopyLoader::read_batch(bool is_single_statement
   Row values;
   std::size_t byte_count = 0;
   while (!unread_rows_.is_at_end() &&
-         (is_single_statement ? batch.lines.size() <= program::kMaxWrittenRows
+         (is_single_statement ? batch.lines.size() <= program::kMaxShardWrittenRows
                               : !is_insert_full(batch.parameters.size(), byte_count))) {
     batch.lines.push_back(read_row(values).value());
     byte_count += client::get_max_encoded_size(values);
@@ -241,8 +241,8 @@ Future<TransactionResult> CopyLoader::start_batch(const Batch& batch,
 
 std::uint64_t CopyLoader::insert_in_batches(const TransactionOptions& options, Frontend* frontend) {
   Progress progress{*this, options};
-  const bool fits_transaction = row_count_ <= program::kMaxWrittenRows &&
-                                parsed_rows_.get_view().size() <= program::kMaxWrittenBytes;
+  const bool fits_transaction = row_count_ <= program::kMaxShardWrittenRows &&
+                                parsed_rows_.get_view().size() <= program::kMaxShardWrittenBytes;
   for (auto batch = read_batch(fits_transaction); batch && !progress.first_failure;
        batch = read_batch()) {
     Future<TransactionResult> future = start_batch(*batch, options);

@@ -186,6 +186,20 @@ void check_retirement_columns(const Node& statement, const Query& query) {
   }
 }
 
+/// Returns Query::used_columns.
+program::ColumnMask find_used_columns(const Query& query) {
+  // The outputs and the constraints see the assigned values.
+  program::ColumnMask columns = query.intent_columns;
+  for (const Expression* output : query.outputs) {
+    columns |= output->columns;
+  }
+  columns &= ~query.updated_columns | program::get_column_bit(program::kLastMaskBit);
+  for (const ColumnUpdate& update : query.updates) {
+    columns |= update.value->columns;
+  }
+  return columns | (query.scan.filter != nullptr ? query.scan.filter->columns : 0);
+}
+
 CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKind kind,
                                    program::PrivilegeSet privilege) {
   statement.check_fields({"relation", "cols", "selectStmt", "onConflictClause", "override",
@@ -239,6 +253,9 @@ CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKin
   }
   if (kind == QueryKind::kUpdate) {
     derive_intents(scope, query);
+  }
+  if (kind != QueryKind::kInsert) {
+    query.used_columns = find_used_columns(query);
   }
   return compiled;
 }

@@ -23,7 +23,6 @@ void Coordinator::start_early_children(Transaction& parent) {
   if (run.early_children.empty()) {
     return;
   }
-  std::ranges::sort(run.written_rows);
   const auto rows = std::make_shared<const WrittenRows>(std::move(run.written_rows));
   for (const TransactionId& id : run.early_children) {
     transactions_.find(id)->parent_rows = rows;

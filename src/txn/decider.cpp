@@ -92,8 +92,11 @@ void Decider::inherit_block(const state::HomeBlock& logged) {
 
 AttemptId Decider::add_attempt(Transaction& owner, const AttemptPlan& plan,
                                const state::ShardList& witnesses, const program::WriteSet& writes) {
+  // The slots of a block wait for each other's transfer and vote.
+  const bool fills_block = writes.bytes.size() >= kMaxBlockBytes;
   auto open = std::ranges::find_if(unsealed_blocks_, [&](const OpenBlock* block) {
-    return block->header.criticality == plan.criticality && block->header.witnesses == witnesses;
+    return !fills_block && block->header.criticality == plan.criticality &&
+           block->header.witnesses == witnesses;
   });
   if (open == unsealed_blocks_.end()) {
     open = unsealed_blocks_.insert(

@@ -2,6 +2,7 @@
 // more critical one starts beside it.
 #include "program/paged_scan.h"
 #include "txn/coordinator.h"
+#include "txn/row_existence.h"
 
 namespace firmdb::txn {
 namespace {
@@ -13,6 +14,8 @@ constexpr int kMaxConcurrentRuns = 2;
 /// A run fetches the home site's rows in rounds, and is repeated after each. A chain of dependent
 /// reads would need a round for each, so after this many it pauses the shard's thread for them.
 constexpr std::uint8_t kMaxLocalMisses = 4;
+/// A run with more writes also divides them among their shards.
+constexpr std::size_t kMaxUnsplitWrites = 256;
 
 std::uint32_t get_criticality_bit(int criticality) {
   return 1U << static_cast<unsigned>(std::min<int>(criticality, kMaxCriticality));
@@ -34,6 +37,9 @@ struct Execution::BackgroundRun final : program::ReadSource {
         execution(context),
         created_at(now),
         locks_all_reads(transaction.is_interactive() || transaction.locks_all_reads),
+        commits_writes(context.is_final && !transaction.probe && !transaction.lineage.is_shadow()),
+        has_parent(transaction.attempt.header.parent.has_value()),
+        is_episode_member(transaction.is_episode_member()),
         // An abort still needs the list of locks.
         reads(std::exchange(transaction.attempt.run->reads,
                             transaction.attempt.run->reads.copy_without_rows())),
@@ -85,6 +91,20 @@ struct Execution::BackgroundRun final : program::ReadSource {
     if (paged_scans->scan_count == 0 || result->status != program::ExecutionStatus::kNeedsRows) {
       paged_scans.reset();
     }
+    if (commits_writes && result->status == program::ExecutionStatus::kCompleted &&
+        effects.writes.size() > kMaxUnsplitWrites) {
+      split_effects();
+    }
+  }
+
+  void split_effects() {
+    const program::ShardMap map = execution.get_shard_map();
+    split_writes = std::make_unique<SplitWrites>(SplitWrites{{}, list_written_rows(effects, map)});
+    program::split_effects(effects, map, reads.empty() && !has_parent, split_writes->writes);
+    if ((is_episode_member || effects.owns_hold_off) && execution.use_intents) {
+      // The call in begin_commit() then decodes only the first shard's part.
+      require_changed_row(split_writes->writes);
+    }
   }
 
   AttemptId attempt;
@@ -98,12 +118,16 @@ struct Execution::BackgroundRun final : program::ReadSource {
   program::ExecutionContext execution;
   MonotonicTime created_at;
   bool locks_all_reads;
+  bool commits_writes;
+  bool has_parent;
+  bool is_episode_member;
   ReadSet reads;
   /// Of the entries whose rows are freed after the run.
   std::vector<std::size_t> released_indexes;
   program::Effects effects;
   std::shared_ptr<program::PagedScans> paged_scans;
   std::unique_ptr<program::ExecutionResult> result;
+  std::unique_ptr<SplitWrites> split_writes;
   /// Empty unless the run reads the home site's rows itself.
   std::function<void(ReadSet::Entry&)> read_local_rows;
 };
@@ -180,6 +204,7 @@ void Execution::finish_background_run(BackgroundRun& run, int criticality) {
     attempt.paged_scans = std::move(run.paged_scans);
     if (run.result->status != program::ExecutionStatus::kNeedsRows) {
       attempt.effects = std::move(run.effects);
+      attempt.split_writes = std::move(run.split_writes);
       attempt.local_miss_count = 0;
     } else if (attempt.local_miss_count < kMaxLocalMisses &&
                std::ranges::count(attempt.reads.list_pending_shards(), context_.get_shard()) > 0) {

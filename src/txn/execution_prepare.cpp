@@ -165,6 +165,7 @@ std::optional<state::FenceWork> make_fence_work(const site::LeaderContext& conte
 }  // namespace
 
 void Execution::commit_effects(Transaction& transaction) {
+  const std::unique_ptr<SplitWrites> split = std::move(transaction.attempt.run->split_writes);
   if (!prepare_rule_effects(transaction)) {
     return;
   }
@@ -179,16 +180,19 @@ void Execution::commit_effects(Transaction& transaction) {
   transaction.ticket.is_cost_complete = true;
   transaction.ticket.cost.child_count =
       transaction.probe ? 0 : static_cast<float>(effects.triggers.size());
-  const program::ShardMap map{transaction.catalog.get(), context_.node.shard_counts};
-  if (!effects.triggers.empty()) {
-    WrittenRows& rows = attempt.run->written_rows;
-    rows.clear();
-    for (const program::Write& write : effects.writes) {
-      rows.emplace_back(map.find_owner(write.site, write.key), write.key);
-    }
+  if (split) [[unlikely]] {
+    std::swap(writes_, split->writes);
+    attempt.run->written_rows = std::move(split->rows);
+    // Freeing them would take milliseconds.
+    context_.background.submit_work([writes = std::make_shared<std::vector<program::Write>>(
+                                         std::move(effects.writes))] { writes->clear(); },
+                                    [] {});
+  } else {
+    const program::ShardMap map{transaction.catalog.get(), context_.node.shard_counts};
+    attempt.run->written_rows = list_written_rows(effects, map);
+    program::split_effects(effects, map, attempt.run->reads.empty() && !attempt.header.parent,
+                           writes_);
   }
-  program::split_effects(effects, map, attempt.run->reads.empty() && !attempt.header.parent,
-                         writes_);
   // Freed while they are in the cache.
   effects.writes = std::vector<program::Write>();
   begin_commit(transaction, effects);

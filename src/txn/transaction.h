@@ -1,10 +1,12 @@
 // The state that a home leader keeps in memory for a transaction without a recorded outcome.
 #pragma once
 
+#include "program/write_set.h"
 #include "sched/cost_table.h"
 #include "sched/credit_pool.h"
 #include "txn/catalog_cache.h"
 #include "txn/read_set.h"
+#include "txn/written_rows.h"
 
 namespace firmdb::txn {
 
@@ -74,7 +76,11 @@ struct PredictedChild {
   std::optional<state::Lineage> triggered_lineage;
 };
 
-using WrittenRows = std::vector<std::pair<ShardId, program::Key>>;
+/// The writes of an attempt as its commit needs them.
+struct SplitWrites {
+  program::WriteSet writes;
+  WrittenRows rows;
+};
 
 /// What an attempt has only if it is interpreted, is validated or ends without the Decider.
 struct Run {
@@ -105,6 +111,8 @@ struct Run {
   ResultSet result;
   /// The result of a background run, until the transaction's next task takes it.
   std::unique_ptr<program::ExecutionResult> background_result;
+  /// Set if that run has split many `effects.writes`, until their commit begins.
+  std::unique_ptr<SplitWrites> split_writes;
   /// Set from a statement's first paged scan to its end. All those runs are in the background.
   std::shared_ptr<program::PagedScans> paged_scans;
   /// Consecutive background runs that lacked rows of the home site.

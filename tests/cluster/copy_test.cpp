@@ -87,6 +87,37 @@ TEST_F(CopyTest, RejectsAnOversizedRowOfSomeColumnsBeforeItLoadsAny) {
   EXPECT_EQ(load_text(65'505), 1);
 }
 
+TEST_F(CopyTest, InputWithinTheRowLimitIsAtomicUnlessItHasTooManyValues) {
+  constexpr int kRowCount = 2048;
+  start_cluster(make_test_config(1, 1));
+  std::string columns;
+  for (int index = 0; index < 40; ++index) {
+    columns += fmt::format("c{} int, ", index);
+  }
+  apply_definitions(fmt::format(
+      "CREATE TABLE plan (site int, id int, {}PRIMARY KEY (site, id)) WITH (site_column = site)",
+      columns));
+  const auto table = session::CatalogCache(get_client()).get_table("plan");
+  const auto load_rows = [&](int distinct_key_count, int value_count) {
+    sql::CopyOptions options;
+    options.columns = {"site", "id"};
+    std::string fields;
+    for (int index = 0; index < value_count; ++index) {
+      options.columns.push_back(fmt::format("c{}", index));
+      fields += "\t1";
+    }
+    std::string data;
+    for (int index = 0; index < kRowCount; ++index) {
+      data += fmt::format("0\t{}{}\n", index % distinct_key_count, fields);
+    }
+    return session::CopyLoader(get_client(), *table, options, data)
+        .insert_in_batches({.timeout = 50s});
+  };
+  EXPECT_THROW(load_rows(kRowCount - 1, 1), session::SqlError);
+  ASSERT_EQ(query_integer("SELECT count(*) FROM plan"), 0);
+  EXPECT_EQ(load_rows(kRowCount, 40), kRowCount);
+}
+
 TEST_F(CopyTest, WideInputWithinTheLimitsOfATransactionIsAtomic) {
   constexpr int kRowCount = 1000;
   start_cluster(make_test_config(1, 1));

@@ -173,8 +173,9 @@ TEST_F(LargeRequestTest, WrittenRowsAndKeyReadsAreLimited) {
     }
     return run_sql(0, statement);
   };
-  EXPECT_THAT(insert_rows(1025).error.message, testing::HasSubstr("more than 1024 rows; use COPY"));
-  EXPECT_THAT(insert_rows(1024), is_committed());
+  EXPECT_THAT(insert_rows(2049).error.message,
+              testing::HasSubstr("more than 2048 rows at site 0; use COPY"));
+  EXPECT_THAT(insert_rows(2048), is_committed());
   EXPECT_THAT(run_sql(0, "DELETE FROM feeder"), is_aborted(Reason::kLimitExceeded));
   EXPECT_THAT(run_sql(0, R"(DO $$ BEGIN FOR step IN 1..4097 LOOP
                               PERFORM id FROM feeder WHERE site = 0 AND id = step;

@@ -10,6 +10,9 @@ add_test(NAME sim.contended_guards
          COMMAND firmdb-sim --variant contended_guards --seeds 1..30 --jobs 2)
 set_tests_properties(sim.contended_guards PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 
+add_test(NAME sim.wide_sheds COMMAND firmdb-sim --variant wide_sheds --seeds 1..20 --jobs 2)
+set_tests_properties(sim.wide_sheds PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+
 add_test(NAME sim.speculative_guards
          COMMAND firmdb-sim --variant speculative_guards --seeds 1..20 --jobs 2)
 set_tests_properties(sim.speculative_guards PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -64,8 +64,10 @@ class DelayedSource : public program::ReadSource {
         break;
       }
       Row row = entry->second;
-      for (std::size_t index = 0; request.page_columns != 0 && index < row.size(); ++index) {
-        if ((request.page_columns & program::get_column_bit(index)) == 0) {
+      const auto* const used = std::get_if<program::UsedColumns>(&request.sample_filter);
+      const program::ColumnMask columns = used != nullptr ? used->mask : request.page_columns;
+      for (std::size_t index = 0; columns != 0 && index < row.size(); ++index) {
+        if ((columns & program::get_column_bit(index)) == 0) {
           row[index] = Null{};
         }
       }
