@@ -20,6 +20,7 @@ CheckResult check_history(const bench::Trace& trace, const History& history) {
   CheckResult result;
   result.confirmed_guard_failures = replay_history(context);
   check_invariants(context);
+  check_sheds(context);
   check_readings(context);
   check_causality(context);
   check_completeness(context);

@@ -60,6 +60,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubmittedRecord, answer, start, subject, retr
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyState, used, balance, writer, index, writer_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeRecord, transaction, timestamp, row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CrossingRecord, parent, key, old_used, new_used)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShedChanges, transaction, timestamp, number, row_count,
+                                   wrong_row_count, delivered_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyRead, transaction, site, row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeRecord, answer, interval, first_key, last_key,
                                    is_conclusive)
@@ -89,6 +91,8 @@ void visit_record_lists(Site& site, Visitor visit) {
   visit("background", site.background);
   visit("background_read", site.background_reads);
   visit("crossing", site.crossings);
+  visit("shed", site.sheds);
+  visit("shed_changes", site.shed_changes);
   visit("probe", site.probes);
   visit("lock_audit", site.lock_audits);
   visit("unknown_notice", site.unknown_notices);

@@ -23,6 +23,8 @@ void validate_history(const bench::Trace& trace, const History& history);
 absl::flat_hash_set<TransactionId> replay_history(const Context& context);
 /// Violation 1: the sum of `balance` and the limit on `used` in the final rows.
 void check_invariants(const Context& context);
+/// Violations 1 and 6 for the variant wide-shed.
+void check_sheds(const Context& context);
 /// Violations 3 and 4 for readings.
 void check_readings(const Context& context);
 /// Violation 5.

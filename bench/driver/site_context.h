@@ -35,6 +35,9 @@ struct SiteContext {
   /// The client transactions on the outcome stream, and the number of streamed changes of each.
   absl::flat_hash_set<TransactionId> streamed_outcomes;
   absl::flat_hash_map<TransactionId, std::uint32_t> streamed_change_counts;
+  /// For the variant wide-shed, by key index: the `shed` column and the timestamp of its last
+  /// change.
+  std::vector<std::pair<std::int64_t, Timestamp>> last_sheds;
   /// Transactions answered with outcome_unknown whose outcome is still unknown.
   absl::flat_hash_set<TransactionId> unresolved_ids;
 

@@ -3,6 +3,7 @@
 #include "bench/driver/database_setup.h"
 #include "bench/driver/stream_recorder.h"
 #include "bench/record/connectivity.h"
+#include "bench/record/sheds.h"
 #include "bench/schema/rows.h"
 #include "firmdb/blocking.h"
 
@@ -65,6 +66,7 @@ void add_stream_records(SiteRecord& record, SiteRecord outcomes, SiteRecord chan
   record.actions = std::move(outcomes.actions);
   record.unknown_notices = std::move(outcomes.unknown_notices);
   record.changes = std::move(changes.changes);
+  record.shed_changes = std::move(changes.shed_changes);
   record.missed_record_count = outcomes.missed_record_count + changes.missed_record_count;
 }
 
@@ -158,6 +160,13 @@ void SiteDriver::start_run(const ProbePlan& plan) {
                                [this, audit] { submit_audit(audit.interval); });
       }
     }
+    const Workload& workload = context_.trace.workload;
+    const std::vector<Duration> shed_times = list_shed_times(workload);
+    for (std::uint32_t index = context_.site; index < shed_times.size();
+         index += workload.cluster.site_count) {
+      context_.schedule_task(shed_times[index],
+                             [this, index, time = shed_times[index]] { submit_shed(index, time); });
+    }
     for (const PlannedProbe& planned : plan.probes) {
       if (planned.key.site == context_.site) {
         context_.schedule_task(planned.interval.begin, [this, planned] {
@@ -230,6 +239,21 @@ void SiteDriver::submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback
         if (callback) {
           callback(AnswerRecord(probe.answer));
         }
+      });
+}
+
+void SiteDriver::submit_shed(std::uint32_t index, Duration start) {
+  context_.client.execute_sql(
+      std::string(kShedStatement), {std::int64_t{index} + 1},
+      context_.make_options({start, start + kShedTimeout}, kMaxCriticality),
+      [this, index, start](const TransactionResult& result) {
+        context_.record.sheds.push_back(
+            {.answer = context_.record_answer(result.id, result.decision),
+             .start = start,
+             .subject = index,
+             .retry_count = static_cast<std::uint16_t>(
+                 std::max(result.decision.timeline.attempt_count - 1, 0)),
+             .total = static_cast<std::int64_t>(result.decision.result.affected_row_count)});
       });
 }
 

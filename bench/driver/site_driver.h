@@ -58,6 +58,7 @@ class SiteDriver {
   /// Thread-safe. `callback` receives the answer after it is recorded.
   void submit_probe(ProbeRecord probe, Callback<AnswerRecord> callback,
                     std::optional<ShardIndex> home_shard = std::nullopt);
+  void submit_shed(std::uint32_t index, Duration start);
   void submit_audit(Interval interval);
   /// Repeats a probe of the keys [first_key, end_key) until it commits, or fails conclusively.
   std::optional<TransactionId> probe_keys(std::uint32_t first_key, std::uint32_t end_key,

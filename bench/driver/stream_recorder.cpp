@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "bench/record/sheds.h"
 #include "bench/schema/rows.h"
 
 namespace firmdb::bench {
@@ -54,11 +55,40 @@ void record_outcome(SiteContext& context, const Outcome& outcome) {
                                                : context.progress.failed_action_count);
 }
 
+/// Returns false unless `change` stores another number of a shed.
+bool try_record_shed(SiteContext& context, const Change& change) {
+  const std::uint32_t key_index = decode_key(context.trace, change.row.at(1)).index;
+  const std::int64_t number = std::get<std::int64_t>(change.row.back());
+  context.last_sheds.resize(context.trace.workload.keys.per_site);
+  const auto [last_number, last_timestamp] =
+      std::exchange(context.last_sheds[key_index], {number, change.timestamp});
+  if (number == last_number) {
+    if (change.timestamp < last_timestamp) {
+      context.set_failure("change stream", "a key's changes are not in timestamp order");
+    }
+    return false;
+  }
+  std::vector<ShedChanges>& sheds = context.record.shed_changes;
+  const auto found = std::find_if(sheds.rbegin(), sheds.rend(), [&](const ShedChanges& shed) {
+    return shed.transaction == change.transaction && shed.timestamp == change.timestamp &&
+           shed.number == number;
+  });
+  ShedChanges& shed =
+      found != sheds.rend()
+          ? *found
+          : sheds.emplace_back(ShedChanges{change.transaction, change.timestamp, number});
+  ++shed.row_count;
+  shed.wrong_row_count += is_shed_key(key_index) && change.timestamp >= last_timestamp ? 0 : 1;
+  shed.delivered_at = context.clock.get_time();
+  return true;
+}
+
 void record_change(SiteContext& context, const Change& change) {
   if (change.transaction.is_from_client()) {
     ++context.streamed_change_counts[change.transaction];
   }
-  if (change.table == kKeyTable) {
+  if (change.table == kKeyTable &&
+      !(context.trace.workload.keys.has_sheds && try_record_shed(context, change))) {
     context.record.changes.push_back(
         {change.transaction, change.timestamp,
          decode_key_row(context.trace, change.row, context.clock.get_epoch())});

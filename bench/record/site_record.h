@@ -66,10 +66,10 @@ struct SubmittedRecord {
   AnswerRecord answer;
   /// The scheduled time, also if the generator was late.
   Duration start{};
-  /// Index into SiteTrace::check_times or Trace::background.
+  /// Index into SiteTrace::check_times, Trace::background or list_shed_times().
   std::uint32_t subject = 0;
   std::uint16_t retry_count = 0;
-  /// The sum of the readings that a committed check returned.
+  /// The sum of the readings that a committed check returned, or the row count of a shed.
   std::int64_t total = 0;
 };
 
@@ -95,6 +95,18 @@ struct CrossingRecord {
   KeyId key;
   std::int64_t old_used = 0;
   std::int64_t new_used = 0;
+};
+
+/// The changes at one site by which one transaction stored the `number` of a shed.
+struct ShedChanges {
+  TransactionId transaction;
+  Timestamp timestamp{};
+  std::int64_t number = 0;
+  std::uint32_t row_count = 0;
+  /// Of those, the rows of a later stage, and those whose previous change has a higher timestamp.
+  std::uint32_t wrong_row_count = 0;
+  /// When the last one arrived.
+  Duration delivered_at{};
 };
 
 /// A row that a background transaction read.
@@ -238,6 +250,8 @@ struct SiteRecord {
   std::vector<SubmittedRecord> background;
   std::vector<KeyRead> background_reads;
   std::vector<CrossingRecord> crossings;
+  std::vector<SubmittedRecord> sheds;
+  std::vector<ShedChanges> shed_changes;
   std::vector<ProbeRecord> probes;
   std::vector<LockAudit> lock_audits;
   /// The outcome_unknown records of fired transactions on the outcome stream. Their real outcomes
@@ -247,7 +261,7 @@ struct SiteRecord {
   /// outcome_unknown.
   std::vector<AnswerRecord> resolutions;
   std::vector<ReadingRecord> readings;
-  /// The change stream of the site's keys.
+  /// The change stream of the site's keys, without `shed_changes`.
   std::vector<ChangeRecord> changes;
   std::vector<KeyState> final_rows;
   /// The long periods in which readings were outstanding and none was acknowledged.

@@ -10,6 +10,7 @@
 #include "bench/report/server_report.h"
 #include "bench/report/time_report.h"
 #include "bench/score/criteria.h"
+#include "bench/score/shed_score.h"
 #include "bench/score/stall_score.h"
 
 namespace firmdb::bench {
@@ -152,6 +153,14 @@ Json describe_stalls(const StallScore& stalls) {
           {"length_error_ms", describe_percentiles(stalls.length_error)}};
 }
 
+Json describe_sheds(const ShedScore& sheds) {
+  return {{"rows", sheds.row_count},
+          {"committed", sheds.committed_count},
+          {"restarts", sheds.restart_count},
+          {"answer_ms", describe_percentiles(sheds.answer_latency)},
+          {"last_change_ms", describe_percentiles(sheds.last_change_latency)}};
+}
+
 std::vector<std::string> list_void_reasons(const Score& score, const checker::CheckResult& check,
                                            const std::optional<StallScore>& stalls) {
   std::vector<std::string> reasons;
@@ -212,8 +221,12 @@ Json evaluate_run(const Trace& trace, const checker::History& history) {
   const Score score =
       score_run({trace, history.sites, index_firings(trace, history.sites, history.coupling),
                  Eligibility(trace), check.confirmed_guard_failures});
-  const std::vector<Criterion> criteria =
+  std::vector<Criterion> criteria =
       evaluate_criteria(workload, score, get_memory_growth_ratio(workload, history.sites));
+  const std::optional<ShedScore> sheds = score_sheds(workload, history.sites);
+  if (sheds) {
+    criteria.push_back(sheds->criterion);
+  }
   const std::optional<StallScore> stalls = score_stalls(history.stalls);
   std::vector<std::string> void_reasons = list_void_reasons(score, check, stalls);
   absl::c_move(list_host_void_reasons(workload, history), std::back_inserter(void_reasons));
@@ -236,6 +249,7 @@ Json evaluate_run(const Trace& trace, const checker::History& history) {
               {"void_reasons", void_reasons},
               {"criteria", describe_each(criteria, describe_criterion)},
               {"stalls", stalls ? describe_stalls(*stalls) : Json()},
+              {"sheds", sheds ? describe_sheds(*sheds) : Json()},
               {"deployment", describe_deployment(workload, history)},
               {"limit", describe_limit(trace, history)},
               {"violations", describe_violations(check)},

@@ -154,6 +154,20 @@ std::string format_stalls(const Json& stalls) {
       format_number(stalls["length_error_ms"]["p99"], 2));
 }
 
+std::string format_sheds(const Json& sheds) {
+  if (sheds.is_null()) {
+    return {};
+  }
+  const Json& answer = sheds["answer_ms"];
+  const Json& change = sheds["last_change_ms"];
+  return fmt::format(
+      "Sheds            {} of {} committed {} rows, {} restarts; answer p50 {} ms, max {} ms; last "
+      "change p50 {} ms, max {} ms\n",
+      sheds["committed"].dump(), answer["count"].dump(), sheds["rows"].dump(),
+      sheds["restarts"].dump(), format_number(answer["p50"], 1), format_number(answer["max"], 1),
+      format_number(change["p50"], 1), format_number(change["max"], 1));
+}
+
 std::string format_deployment(const Json& deployment) {
   if (deployment.is_null()) {
     return {};
@@ -204,9 +218,9 @@ std::string format_verdict(const Json& run) {
 std::string format_run(const Json& run) {
   return format_work(run) + format_top_class(run["top_class"]) + format_limit(run) +
          format_time(run["time"]) + format_miss_windows(run["miss_windows"]) + format_faults(run) +
-         format_stalls(run["stalls"]) + format_servers(run["servers"]) +
-         format_generator(run["generator"]) + format_deployment(run["deployment"]) +
-         format_verdict(run);
+         format_stalls(run["stalls"]) + format_sheds(run["sheds"]) +
+         format_servers(run["servers"]) + format_generator(run["generator"]) +
+         format_deployment(run["deployment"]) + format_verdict(run);
 }
 
 std::string format_summary(const std::vector<Json>& runs) {

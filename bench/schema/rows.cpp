@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include "bench/record/sheds.h"
 #include "bench/workload/feed.h"
 
 namespace firmdb::bench {
@@ -165,6 +166,9 @@ std::vector<TableRows> make_initial_rows(const Trace& trace, SiteId site) {
     keys.push_back({Integer{site}, encode_key(trace, {site, index}),
                     trace.get_initial_used({site, index}), workload.keys.initial_balance,
                     Integer{kInitialWriter}, Null{}, make_payload(workload)});
+    if (workload.keys.has_sheds) {
+      keys.back().insert(keys.back().end(), {get_key_stage(index), Integer{0}});
+    }
   }
   for (const Rule& rule : trace.rules) {
     if (trace.sensors[rule.readings.front()].site == site) {

@@ -72,8 +72,9 @@ std::string make_tables(const Workload& workload) {
       format_table(
           kKeyTable,
           fmt::format("id {}, used bigint NOT NULL CHECK (used <= {}), balance bigint "
-                      "NOT NULL,\n    writer integer, writer_time timestamptz, payload text",
-                      get_key_type(workload), workload.keys.limit),
+                      "NOT NULL,\n    writer integer, writer_time timestamptz, payload text{}",
+                      get_key_type(workload), workload.keys.limit,
+                      workload.keys.has_sheds ? ", stage smallint, shed integer" : ""),
           "id", workload.keys.is_sharded ? key_split : "") +
       format_table(kRulePlanTable,
                    "sensor bigint, rolls_back boolean" +

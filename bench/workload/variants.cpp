@@ -43,12 +43,13 @@ struct Variant {
   void (*modify_workload)(Workload&);
 };
 
-constexpr std::array<Variant, 7> kVariants{{
+constexpr std::array<Variant, 8> kVariants{{
     {"read-plan", [](Workload& workload) { workload.actions.reads_plan = true; }},
     {"text-keys", [](Workload& workload) { workload.keys.is_text = true; }},
     {"update-rule", [](Workload& workload) { workload.keys.has_update_rule = true; }},
     {"threshold-rule", [](Workload& workload) { workload.keys.has_threshold_rule = true; }},
     {"select-case", use_only_selecting_updates},
+    {"wide-shed", [](Workload& workload) { workload.keys.has_sheds = true; }},
     {"16-criticalities", split_classes},
     {"fanout-1", [](Workload& workload) { workload.triggers.fanout = {1, 1}; }},
 }};

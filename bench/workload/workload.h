@@ -126,6 +126,8 @@ struct KeySpec {
   bool is_text = false;
   bool has_update_rule = false;
   bool has_threshold_rule = false;
+  /// See bench/record/sheds.h.
+  bool has_sheds = false;
 
   /// The value of `used` at which the threshold rule fires, or a guarded update changes branch.
   [[nodiscard]] std::int64_t get_threshold() const { return limit / 2; }

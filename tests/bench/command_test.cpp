@@ -79,7 +79,7 @@ TEST_F(CommandTest, ChecksTheHistoryOfEachVariantOnOneCluster) {
   // Each run also has to drop the objects of the one before it.
   for (const std::vector<std::string>& variants :
        {std::vector<std::string>{"update-rule", "text-keys", "threshold-rule", "select-case"},
-        {"read-plan", "16-criticalities", "fanout-1"}}) {
+        {"read-plan", "16-criticalities", "fanout-1", "wide-shed"}}) {
     arguments.variants = variants;
     execute_run(arguments, log);
     expect_safe_run();

@@ -17,6 +17,7 @@ TEST(VariantsTest, ChangeTheSchema) {
                                    {"update-rule", "ON UPDATE TO item"},
                                    {"threshold-rule", "AND OLD.used < "},
                                    {"select-case", "used = CASE WHEN u0 >= "},
+                                   {"wide-shed", "stage smallint"},
                                    {"16-criticalities", "entry.d13"}}) {
     Workload workload = load_workload(kTestWorkloadFile);
     EXPECT_THAT(make_definitions(workload, {}), Not(HasSubstr(text)));
