@@ -38,3 +38,16 @@ The records are lazy: an idle shard writes none, and a busy one no additional en
 
 Readings are left out: a leader holds unlogged samples, and each replica releases sensors at its own pace. The count of episodes is left out too, because those of dropped
 tables are freed at each replica's pace. The leader names the sensors instead, so an episode that only a follower has is found once that follower leads.
+
+**Wrong guess:** that an episode's snapshot bytes are equal on all replicas. They were in 600 simulator seeds, but the archives of formats 3 and 4 raised a lasting alarm. An episode
+that is migrated from a checkpoint lacks failure ids and the writes of `once` rules, which a replica that migrates the log has. The digest now has an episode's rule, times, kind,
+whether it runs, and its named keys, and so misses a difference only in the result of the rule's own transaction. The counts of `handed_families`, ended episodes and
+unreported failures had to go as well. After the archive of format 3, one replica had 3 families and another none, and one had 8 such failures and another 7, which `AbandonRecord` tolerates.
+
+## Results
+
+| Subject | Result |
+|---|---|
+| `firmdb-sim --variant upgrade`, seeds 1 to 400 | No violation. 3,284 starts of an old binary on a marked disk were refused. |
+| Digests in 660 seeds of six variants | Over 168,000 comparisons, no mismatch |
+| Four mutations (`sim/mutations/upgrade.toml`) | Each fails within 4 seeds. One omits the boot table from checkpoints, which `replication.equal_digests` finds. |

@@ -62,6 +62,25 @@ PartDigest hash_rows(const RowStore& rows, ByteView first_key,
   return absent_count > kMaxAbsentRowCount ? std::nullopt : hasher.get_digest();
 }
 
+/// Omits what a checkpoint of data format 3 or 4 lacks and its log has, since replicas migrate
+/// their checkpoints at different positions.
+void hash_episode(const Episode& episode, Hasher& hasher) {
+  struct Summary {
+    std::uint32_t rule = 0;
+    WallTime started_at;
+    WallTime last_fired_at;
+    EpisodeKind kind{};
+    bool is_running = false;
+  };
+  hasher.add_encoded(Summary{episode.rule, episode.started_at, episode.last_fired_at, episode.kind,
+                             episode.progress.is_running()});
+  for (const KeyProgress& entry : episode.progress.keys) {
+    if (!is_unnamed_key(entry.key)) {
+      hasher.add_encoded(entry);
+    }
+  }
+}
+
 PartDigest hash_episodes(const ShardState& state, ByteView keys) {
   Hasher hasher;
   for (ByteReader reader(keys); !reader.is_at_end() && !hasher.is_full();) {
@@ -69,7 +88,9 @@ PartDigest hash_episodes(const ShardState& state, ByteView keys) {
     if (const RowEpisodes* row = state.episodes.find(key);
         row != nullptr && !state.rows.is_table_dropped(key)) {
       hasher.add_bytes(key);
-      hasher.add_encoded(*row);
+      for (const Episode& episode : row->episodes) {
+        hash_episode(episode, hasher);
+      }
     }
   }
   return hasher.get_digest();
@@ -89,14 +110,14 @@ PartDigest hash_newest_records(const RecordRing& ring) {
   return hasher.get_digest();
 }
 
+/// Omits the unreported failures and their episodes, for the reason of hash_episode().
 PartDigest hash_totals(ShardState& state) {
   Hasher hasher;
   for (const std::uint64_t total : std::initializer_list<std::uint64_t>{
            state.changes.get_end_sequence(), state.outcomes.records.get_end_sequence(),
            state.catalog.get_version(), state.arming.get_last_sequence(),
            state.votes.get_map().size(), state.home_blocks.size(), state.witnessed_blocks.size(),
-           state.firings.size(), state.expected_firings.size(), state.ended_episodes.size(),
-           state.abandoned_actions.size(), state.handed_families.size(), state.cursors.size()}) {
+           state.firings.size(), state.expected_firings.size(), state.cursors.size()}) {
     hasher.add_encoded(total);
   }
   hasher.add_encoded(state.clock);

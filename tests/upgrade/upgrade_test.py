@@ -251,6 +251,14 @@ class UpgradeTest(ArchiveTestCase):
             self.assertEqual(list(filterfalse(is_report, streams[name][len(earlier) :])), [], name)
         return streams
 
+    def check_digests(self) -> None:
+        """The replicas have migrated their checkpoints at different log positions."""
+        self.client.execute_sql("UPDATE action SET capacity = capacity", timeout=20)
+        status = run_program(EXECUTABLE, "status", "--json", "-C", self.cluster_file)
+        for node in json.loads(status.stdout)["nodes"]:
+            self.assertGreater(node.get("metrics", {}).get("firmdb_digest_comparisons_total", 0), 4)
+            self.assertEqual(node["metrics"]["firmdb_digest_mismatches_total"], 0, node["warnings"])
+
     def test_rejects_a_notice_for_a_firing_without_witnesses(self) -> None:
         deadline = datetime(2020, 1, 1, tzinfo=UTC)
         fields = ("act_remotely", (1, 0), 8, deadline, deadline, deadline, 0, None, [])
@@ -271,6 +279,7 @@ class UpgradeTest(ArchiveTestCase):
             ],
             [(f"node-{site}.{index}", "FirmDB format 5") for site in SITES for index in range(3)],
         )
+        self.wait_until(self.check_digests)
         streams = self.read_streams()
 
         for replica in range(3):
@@ -292,4 +301,5 @@ class UpgradeTest(ArchiveTestCase):
             self.wait_until(self.check_settled)
             self.publish_samples_and_check_actions()
 
+        self.wait_until(self.check_digests)
         self.check_definitions_and_values()
