@@ -1,4 +1,4 @@
-/* Intents, interval guards, promises and validation. checks.txt sets the kinds of the three
+/* Intents, guards, promises, validation and timestamp locks. checks.txt sets the kinds of the three
  * transactions (KIND0 to KIND2), and how often a clock may jump (TICKS) or a leader change
  * (FAILOVERS). It may set the transactions that share a block (BLOCK, as a mask), and how often
  * home may raise a commit timestamp (RAISES). */
@@ -13,22 +13,25 @@
 #define TRANSACTIONS 3
 
 mtype = {
-  transfer, withdrawal, deposit, reset, copy_up, copy_down, audit,
+  transfer, withdrawal, deposit, reset, copy_up, copy_down, locked_up, locked_down, audit,
   /* Mutations. */
   no_escrow, ignore_undecided_intents, share_fails_whole_guard, smallest_proposal,
   apply_on_arrival, read_past_intents, reads_not_validated, read_keeps_clock,
   validation_keeps_clock, commit_keeps_clock, failover_loses_clock, timestamp_not_recorded,
   slots_vote_at_once, ties_in_slot_order, waiting_slot_keeps_proposal, failure_at_proposal,
-  raise_after_validation,
+  raise_after_validation, grant_ignores_intents, grant_ignores_clock, late_grant_keeps_reads,
+  read_ignores_lock, validation_ignores_lock, vote_ignores_lock, guard_precedes_lock,
+  revoked_lock_counts, proposal_ignores_lock_timestamp, read_ignores_tie, lock_holder_only_waits,
   /* Cases. */
   transfers_in_opposite_order, commit_by_promises, promise_delays_intent,
   commit_with_negative_share, validation_fails_guard, commit_after_exact_read, slots_commit_in_tie,
-  commit_above_proposals
+  commit_above_proposals, proposal_below_clock, commit_after_late_grant, commit_after_lost_lock
 };
 
 #include "common.pml"
 #include "intents/state.pml"
 #include "intents/home.pml"
+#include "intents/locks.pml"
 #include "intents/site.pml"
 #include "intents/votes.pml"
 
@@ -76,11 +79,13 @@ inline check_serial_order() {
 
 #define PART_STEPS(t, s) \
   STEP(take_snapshot, t, s) STEP(serve_read, t, s) STEP(serve_prepare, t, s) \
-  STEP(serve_validation, t, s) STEP(resolve_intent, t, s)
+  STEP(serve_validation, t, s) STEP(resolve_intent, t, s) STEP(serve_lock, t, s) \
+  STEP(release_lock, t, s)
 
 #define TRANSACTION_STEPS(t) \
   PART_STEPS(t, 0) PART_STEPS(t, 1) STEP(collect_votes, t, 0) STEP(collect_votes, t, 1) \
-  STEP(collect_votes, t, 2) STEP(commit_validated, t) STEP(fail_guard, t) STEP(abort_preempted, t)
+  STEP(collect_votes, t, 2) STEP(commit_validated, t) STEP(fail_guard, t) STEP(abort_preempted, t) \
+  STEP(raise_snapshot, t)
 
 bool is_finished;
 

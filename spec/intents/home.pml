@@ -3,6 +3,7 @@
 inline end_transaction(t, result) {
   transaction[t].outcome = result;
   transaction[t].is_preempted = false;
+  transaction[t].granted_timestamp = 0;
   WHEN(result == aborted, transaction[t].timestamp = 0; transaction[t].snapshot = 0);
   for (other : 0 .. SITES - 1) {
     PART(t, other).has_validated = false;
@@ -12,23 +13,27 @@ inline end_transaction(t, result) {
   }
 }
 
-/* The snapshot comes from the clock of the home site, which may be either. */
+/* The snapshot comes from the clock of the home site, which may be either. That of a timestamp lock
+ * is in the future. */
 #define can_take_snapshot(t, s) \
   (transaction[t].outcome == running && !HAS_EXECUTED(t) && transaction[t].snapshot == 0)
 inline take_snapshot(t, s) {
   site_clock[s]++;
-  transaction[t].snapshot = site_clock[s]
+  transaction[t].snapshot = site_clock[s] + IS_LOCKING(t)
 }
 
 #define HAS_VOTE(t, s) (!WRITES(t, s) || PART(t, s).state == undecided)
-#define NEEDS_VALIDATION(t, s) (READS(t, s) || (GUARDS(t, s) && !PART(t, s).is_promised))
+#define NEEDS_VALIDATION(t, s) \
+  ((READS(t, s) && PART(t, 1 - s).timestamp != transaction[t].snapshot) || \
+   (GUARDS(t, s) && !PART(t, s).is_promised))
 
 #define IS_VALIDATION_NEEDED(t) \
   (!IS(t, audit) && (NEEDS_VALIDATION(t, 0) || NEEDS_VALIDATION(t, 1)))
 
 /* Home may raise the timestamp of a slot that needs no validation by `increment`. */
 #define can_collect_votes(t, increment) \
-  ((increment == 0 || (raise_count < RAISES && !IS_VALIDATION_NEEDED(t) && !IS(t, audit))) && \
+  ((increment == 0 || (raise_count < RAISES && !IS_VALIDATION_NEEDED(t) && \
+                       transaction[t].snapshot == 0)) && \
    transaction[t].outcome == running && HAS_EXECUTED(t) && HAS_VOTE(t, 0) && HAS_VOTE(t, 1))
 inline collect_votes(t, increment) {
   raise_count = raise_count + (increment != 0);
@@ -42,6 +47,7 @@ inline collect_votes(t, increment) {
   :: IS_VALIDATION_NEEDED(t) -> transaction[t].outcome = validating
   :: else ->
     REACH(commit_by_promises, IS(t, transfer));
+    REACH(commit_after_late_grant, transaction[t].has_raised_snapshot);
     REACH(commit_above_proposals, IS(t, transfer) && increment != 0);
     REACH(slots_commit_in_tie, t == 0 && transaction[1].outcome == committed &&
                                transaction[1].timestamp == transaction[0].timestamp);
@@ -56,6 +62,7 @@ inline collect_votes(t, increment) {
 inline commit_validated(t) {
   REACH(commit_with_negative_share, PART(t, 0).share_high < 0);
   REACH(commit_after_exact_read, IS(t, copy_up));
+  REACH(commit_after_lost_lock, IS_LOCKING(t));
   WHEN(MUTATED(raise_after_validation), transaction[t].timestamp++);
   end_transaction(t, committed)
 }

@@ -65,23 +65,25 @@ inline read_exactly(t, s, position) {
   od
 }
 
-inline wake_waiters(s) {
-  for (other : 0 .. TRANSACTIONS - 1) {
-    PART(other, s).is_waiting = false
-  }
-}
-
 #define can_serve_read(t, s) \
   (transaction[t].outcome == running && transaction[t].snapshot != 0 && READS(t, s) && \
    !PART(t, s).has_read && !PART(t, s).is_waiting)
 inline serve_read(t, s) {
   WHEN(!MUTATED(read_keeps_clock), site_clock[s] = MAX(site_clock[s], transaction[t].snapshot));
+  WHEN(IS_LOCKING(t) && !MUTATED(lock_holder_only_waits),
+    preempt_intents(t, s, SNAPSHOT_POSITION(t)));
+  /* Of the readers without locks, only a more critical one takes a lock away. */
+  clear_locks(t, s, transaction[t].snapshot, (IS_LOCKING(t) || t == 0));
   read_exactly(t, s, SNAPSHOT_POSITION(t));
+  is_blocked = is_blocked || (is_locked && !MUTATED(read_ignores_lock));
   PART(t, s).is_waiting = is_blocked;
   WHEN(!is_blocked,
     PART(t, s).has_read = true;
     PART(t, s).read_value = exact_value;
-    PART(t, s).read_version = exact_version)
+    PART(t, s).read_version = exact_version;
+    WHEN(IS_LOCKING(t) && exact_version != NONE && !MUTATED(read_ignores_tie) &&
+         PART(exact_version % NONE, s).timestamp == transaction[t].snapshot,
+      end_transaction(t, aborted)))
 }
 
 /* Applies committed intents until an undecided one is first, by any validated timestamp. */
@@ -113,8 +115,12 @@ inline serve_validation(t, s) {
     PART(t, s).validated_timestamp = transaction[t].timestamp;
     apply_intents(s);
     wake_waiters(s));
+  is_locked = false;
+  WHEN(READS(t, s) && !MUTATED(validation_ignores_lock),
+    clear_locks(t, s, transaction[t].timestamp, true));
   PART(t, s).is_waiting = true;
   read_exactly(t, s, COMMIT_POSITION(t));
+  is_blocked = is_blocked || is_locked;
   if
   :: READS(t, s) && !is_blocked ->
     PART(t, s).has_validated = true;
@@ -144,13 +150,15 @@ inline resolve_intent(t, s) {
   wake_waiters(s)
 }
 
-/* A new leader lacks the validated timestamps, but starts above every timestamp that was read. */
+/* A new leader lacks the validated timestamps and the locks, but starts above every timestamp that
+ * was read. */
 #define can_fail_over(s) (failover_count < FAILOVERS)
 inline fail_over(s) {
   failover_count++;
   WHEN(MUTATED(failover_loses_clock), site_clock[s] = 0);
   for (other : 0 .. TRANSACTIONS - 1) {
     PART(other, s).validated_timestamp = 0;
+    PART(other, s).lock_timestamp = 0;
     site_clock[s] = MAX(site_clock[s], PART(other, s).timestamp)
   }
   wake_waiters(s)

@@ -20,11 +20,18 @@ inline check_promises(t, s) {
   }
 }
 
+#define FAILS_GUARD(t, s) \
+  (GUARDS(t, s) && high < 0 && (IS(t, withdrawal) || MUTATED(share_fails_whole_guard)))
+
 inline vote(t, s, failure_timestamp) {
   PART(t, s).timestamp = proposal;
   bound_share(t, s, LAST_POSITION);
+  is_locked = false;
+  WHEN(!MUTATED(vote_ignores_lock) && !(MUTATED(guard_precedes_lock) && FAILS_GUARD(t, s)),
+    clear_locks(t, s, PENDING_TIMESTAMP, true));
   if
-  :: GUARDS(t, s) && high < 0 && (IS(t, withdrawal) || MUTATED(share_fails_whole_guard)) ->
+  :: is_locked -> PART(t, s).timestamp = 0; PART(t, s).is_waiting = true
+  :: !is_locked && FAILS_GUARD(t, s) ->
     site_clock[s] = MAX(site_clock[s], failure_timestamp);
     transaction[t].timestamp = failure_timestamp;
     PART(t, s).timestamp = 0;
@@ -52,6 +59,12 @@ inline vote(t, s, failure_timestamp) {
 inline serve_prepare(t, s) {
   proposal = (MUTATED(waiting_slot_keeps_proposal) && HAS(BLOCK, t) ->
                 block_proposal[s] : MAX(site_clock[s], transaction[t].snapshot) + 1);
+  WHEN(PART(t, s).lock_timestamp != 0,
+    WHEN(PART(t, s).lock_timestamp <= transaction[t].snapshot ||
+         MUTATED(proposal_ignores_lock_timestamp),
+      proposal = transaction[t].snapshot;
+      REACH(proposal_below_clock, proposal < site_clock[s]));
+    release_lock(t, s));
   vote(t, s, proposal)
 }
 
