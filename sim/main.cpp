@@ -15,7 +15,7 @@ constexpr std::size_t kMaxPrintedViolations = 3;
 constexpr std::array kVariantNames{
     "standard",           "dense_faults", "full_blocks", "contended_guards", "protection_schemes",
     "partitions",         "one_fault",    "two_faults",  "retries",          "sensor_retirement",
-    "speculative_guards", "membership",   "upgrade",     "wide_sheds"};
+    "speculative_guards", "membership",   "upgrade",     "wide_sheds",       "live_sensors"};
 
 struct CommandOptions {
   std::string seeds;

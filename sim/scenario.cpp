@@ -1,5 +1,6 @@
 #include "sim/scenario.h"
 
+#include "sim/model/live_sensor_rules.h"
 #include "sim/model/speculative_rules.h"
 #include "sim/workloads/meter_workload.h"
 
@@ -195,6 +196,36 @@ void use_wide_sheds(Random& random, Scenario& scenario) {
                                  &get_operation("add_balances"));
 }
 
+void use_live_sensors(Random& random, Scenario& scenario) {
+  if (random.draw_boolean(0.5)) {
+    use_contended_guards(random, scenario);
+    scenario.faults.mean_interval = 100ms;
+  }
+  scenario.has_live_sensors = true;
+  scenario.max_batch_size = 0;
+  scenario.sensors = draw_sensors(random);
+  scenario.sensors->mean_interval = random.draw_duration(5ms, 25ms);
+  scenario.sensors->alarm_ratio = 0.005;
+  scenario.sensors->silence_ratio /= 10;
+  std::vector<const Operation*> other_operations;
+  for (const std::string_view name :
+       {"set_tags", "move_usage", "tag_if_funded", "tag_if_stocked", "derive_tag", "limit_items",
+        "read_accounts", "sum_accounts", "count_items"}) {
+    other_operations.push_back(&get_operation(name));
+  }
+  std::vector<const Operation*> live_operations;
+  for (const Operation& operation : list_live_sensor_operations()) {
+    live_operations.push_back(&operation);
+  }
+  TransactionWorkloadOptions& transactions = scenario.transactions;
+  transactions.operations = draw_subset(random, other_operations);
+  std::ranges::copy(draw_subset(random, live_operations),
+                    std::back_inserter(transactions.operations));
+  // The checker learns the versions of the samples from their readers.
+  transactions.operations.push_back(&get_operation("read_sensors"));
+  transactions.interactive_ratio /= 4;
+}
+
 void use_meters(Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
   cluster.site_count = std::min<SiteId>(cluster.site_count, 3);
@@ -304,6 +335,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     use_speculative_guards(random, scenario);
   } else if (variant == Variant::kWideSheds) {
     use_wide_sheds(random, scenario);
+  } else if (variant == Variant::kLiveSensors) {
+    use_live_sensors(random, scenario);
   } else if (variant == Variant::kMembership) {
     use_spare_nodes(scenario.cluster);
   } else if (variant == Variant::kUpgrade) {

@@ -40,6 +40,8 @@ struct Scenario {
   bool has_upgrade = false;
   /// Adds the operations of sim/model/shed_operations.h.
   bool has_sheds = false;
+  /// The same for sim/model/live_sensor_rules.h.
+  bool has_live_sensors = false;
   /// The `shard_range_size` of each table that has `id` as its shard column.
   std::map<std::string_view, std::int64_t> shard_range_sizes;
 };
@@ -73,6 +75,8 @@ enum class Variant : std::uint8_t {
   kUpgrade,
   /// Range updates of up to thousands of rows, among small writes, inserts and deletes.
   kWideSheds,
+  /// Writers whose sensors change faster than a validation, among readers and failovers.
+  kLiveSensors,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

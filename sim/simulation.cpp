@@ -1,6 +1,7 @@
 #include "sim/simulation.h"
 
 #include "sim/checks/checks.h"
+#include "sim/model/live_sensor_rules.h"
 #include "sim/model/retry_rules.h"
 #include "sim/model/shed_operations.h"
 #include "sim/model/speculative_rules.h"
@@ -72,6 +73,8 @@ bool Simulation::load_database() {
       (scenario_.has_retries && !define_retry_rules()) ||
       (scenario_.has_speculative_rules && !apply_script(make_speculative_script())) ||
       (scenario_.has_sheds && !apply_script(make_shed_script())) ||
+      (scenario_.has_live_sensors &&
+       !apply_script(make_live_sensor_script(cluster_.get_site_count()))) ||
       (scenario_.has_meters &&
        !apply_script(make_meter_script(scenario_.cluster.seed / 32 % 2 == 0)))) {
     return false;

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "bench/cli/commands.h"
+#include "bench/cli/shed.h"
 #include "bench/cli/workload_options.h"
 #include "bench/increments/increments.h"
 #include "bench/overload/overload.h"
@@ -318,6 +319,31 @@ void add_overload_command(CLI::App& program, std::optional<int>& exit_code) {
   });
 }
 
+/// The command runs during parsing and sets `exit_code`.
+void add_shed_command(CLI::App& program, std::optional<int>& exit_code) {
+  const auto arguments = std::make_shared<ShedArguments>();
+  ShedOptions& options = arguments->options;
+  CLI::App& command = *program.add_subcommand(
+      "shed", "Measure a rule that reads 60 live sensors and then opens breakers");
+  add_local_cluster_options(command, arguments->cluster);
+  command.option_defaults()->always_capture_default();
+  command.add_option("--sensor-hz", options.sensor_hz, "Samples per second of each sensor")
+      ->check(CLI::Range(0.1, 500.0));
+  command.add_option("--check-hz", options.check_hz, "Checks per second of each site")
+      ->check(CLI::Range(10.0, 500.0));
+  command.add_option("--firings", options.firing_count, "Number of firings")
+      ->check(CLI::Range(1, 10'000));
+  command.add_option("--firing-hz", options.firing_hz, "Firings per second")
+      ->check(CLI::Range(1.0, 500.0));
+  command.add_flag("--blind-writes", options.has_blind_writes,
+                   "Open breakers without reading them");
+  command.add_option("--seed", options.seed, "Seed of the phases, loads and origins");
+  command.callback([arguments, &exit_code] {
+    const ShedResult result = run_shed(*arguments, catch_interrupts(), std::cout);
+    exit_code = result.meets_goal && result.violation_count == 0 ? kExitPassed : kExitFailed;
+  });
+}
+
 int run_program(int argument_count, char** arguments) {
   CLI::App program("Runs a workload against FirmDB, scores it and checks its history.",
                    "firmdb-bench");
@@ -341,6 +367,7 @@ int run_program(int argument_count, char** arguments) {
   std::optional<int> exit_code;
   add_deployment_commands(program, exit_code);
   add_increments_command(program, exit_code);
+  add_shed_command(program, exit_code);
   add_overload_command(program, exit_code);
   return parse_and_run(program, argument_count, arguments, [&] {
     if (exit_code) {

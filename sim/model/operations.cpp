@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.h"
+#include "sim/model/live_sensor_rules.h"
 #include "sim/model/retry_rules.h"
 #include "sim/model/shed_operations.h"
 #include "sim/model/speculative_rules.h"
@@ -20,8 +21,9 @@ std::span<const Operation> list_operations() {
 }
 
 const Operation& get_operation(std::string_view name) {
-  for (const std::span operations : {list_operations(), list_retry_operations(),
-                                     list_speculative_operations(), list_shed_operations()}) {
+  for (const std::span operations :
+       {list_operations(), list_retry_operations(), list_speculative_operations(),
+        list_shed_operations(), list_live_sensor_operations()}) {
     if (const auto operation = std::ranges::find(operations, name, &Operation::name);
         operation != operations.end()) {
       return *operation;

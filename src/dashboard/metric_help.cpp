@@ -53,6 +53,8 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_readings_rejected_total", "Invalid or refused readings"},
     {"firmdb_reading_age_seconds", "Time from a sensor timestamp to the reading's acceptance"},
     {"firmdb_forced_waits_total", "Waits for the next sample of an expired reading"},
+    {"firmdb_timestamp_locks_total", "Attempts that took timestamp locks to read fast sensors"},
+    {"firmdb_late_lock_grants_total", "Those that read again, because a grant came too late"},
     {"firmdb_skipped_sites_total", "Sites that transactions with is_reachable() skipped"},
     {"firmdb_rule_firings_total", "Firings of reading, expiry and timer rules"},
     {"firmdb_rule_outcomes_total",

@@ -110,16 +110,44 @@ std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester
   const std::size_t examined_count =
       locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts, write);
   for (const AttemptHeader* holder : conflicts) {
-    if (preemption != Preemption::kNone && should_preempt(requester, *holder, preemption)) {
-      const program::KeyRange rows =
-          find_contested_rows(locks_.get_holders().at(holder->id), begin, end);
-      preempt_attempt(holder->id, 0, rows);
-      revoke_locks(*holder, rows);
-    } else {
+    if (!try_revoke_locks(requester, *holder, {begin, end}, preemption)) {
       blockers.push_back(holder);
     }
   }
   return examined_count;
+}
+
+bool ConflictManager::try_revoke_locks(const AttemptHeader& requester, const AttemptHeader& holder,
+                                       program::KeyRangeView range, Preemption preemption) {
+  if (preemption == Preemption::kNone || !should_preempt(requester, holder, preemption)) {
+    return false;
+  }
+  const program::KeyRange rows =
+      find_contested_rows(locks_.get_holders().at(holder.id), range.begin, range.end);
+  preempt_attempt(holder.id, 0, rows);
+  revoke_locks(holder, rows);
+  return true;
+}
+
+void ConflictManager::clear_timestamp_conflicts(const AttemptHeader& requester,
+                                                program::KeyRangeView range, Timestamp timestamp,
+                                                Preemption preemption, Blockers& blockers) {
+  for (const AttemptHeader* holder :
+       locks_.list_timestamp_conflicts(requester.transaction, range, timestamp)) {
+    if (std::ranges::count(blockers, holder) == 0 &&
+        !try_revoke_locks(requester, *holder, range, preemption)) {
+      blockers.push_back(holder);
+    }
+  }
+}
+
+// Invariant (P3): since the grant, no other transaction has had an intent on these rows, or has
+// read them at or above the lock's timestamp.
+bool ConflictManager::try_convert_locks(const site::LockedTimestamp& locked,
+                                        std::span<const Intent> intents) {
+  const std::optional<Timestamp> timestamp = locks_.find_locked_timestamp(locked.reader, intents);
+  release_attempt(locked.reader);
+  return timestamp && *timestamp <= locked.timestamp;
 }
 
 void ConflictManager::add_lock(const AttemptHeader& header, const program::KeyRange& range,

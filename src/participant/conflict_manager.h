@@ -69,6 +69,16 @@ class ConflictManager {
   void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
                 program::ColumnMask columns = program::kAllColumns);
 
+  /// The same as clear_lock_conflicts(), for LockTable::list_timestamp_conflicts().
+  void clear_timestamp_conflicts(const AttemptHeader& requester, program::KeyRangeView range,
+                                 Timestamp timestamp, Preemption preemption, Blockers& blockers);
+  void set_locked_timestamp(const AttemptId& attempt, Timestamp timestamp) {
+    locks_.set_timestamp(attempt, timestamp);
+  }
+  /// Releases the locks of `locked.reader`. Returns true if they let `intents` take their place at
+  /// `locked.timestamp`, which must happen before any other request is served.
+  bool try_convert_locks(const site::LockedTimestamp& locked, std::span<const Intent> intents);
+
   /// Records on the row `key` that a vote waits for its intents, so that a stream of lower-ranked
   /// attempts cannot starve it. These get no promise there, and with kExclusive no vote.
   void reserve_row(const AttemptHeader& waiter, ByteView key, LockMode mode);
@@ -123,6 +133,9 @@ class ConflictManager {
   [[nodiscard]] bool should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
                                     Preemption preemption) const;
   void preempt_attempt(const AttemptId& victim, Criticality criticality, program::KeyRange rows);
+  /// Aborts `holder` if `preemption` allows that, and otherwise returns false.
+  bool try_revoke_locks(const AttemptHeader& requester, const AttemptHeader& holder,
+                        program::KeyRangeView range, Preemption preemption);
   /// `rows` are those that another attempt needs, if any.
   void revoke_locks(const AttemptHeader& holder, program::KeyRange rows = {});
   /// Tells home of the wait if it has asked for that.

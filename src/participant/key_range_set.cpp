@@ -22,4 +22,9 @@ bool KeyRangeSet::has_any_key(ByteView begin, ByteView end) const {
   return next != begins_.end() && (end.empty() ? next->second <= begin : next->second < end);
 }
 
+ByteView KeyRangeSet::find_range_end(ByteView key) const {
+  const auto next = begins_.upper_bound(key);
+  return next != begins_.end() && next->second <= key ? ByteView(next->first) : ByteView();
+}
+
 }  // namespace firmdb::participant

@@ -13,6 +13,8 @@ class KeyRangeSet {
   bool add_range(const program::KeyRange& range);
   /// Whether the set has a key in [begin, end), or the key `begin` if `end` is empty.
   [[nodiscard]] bool has_any_key(ByteView begin, ByteView end) const;
+  /// Returns the end of the range that has `key`, or an empty view. It lasts until add_range().
+  [[nodiscard]] ByteView find_range_end(ByteView key) const;
 
  private:
   /// The first key of each range, by the key that follows the range.

@@ -75,8 +75,44 @@ bool LockTable::release_locks(const AttemptId& attempt) {
                      [&](const auto& grant) { return grant.second.holder == &holder; }));
   }
   large_holders_.erase(attempt);
+  timestamp_lock_count_ -= holder.timestamp ? 1 : 0;
   holders_.erase(entry);
   return true;
+}
+
+void LockTable::set_timestamp(const AttemptId& attempt, Timestamp timestamp) {
+  if (const auto entry = holders_.find(attempt); entry != holders_.end()) {
+    timestamp_lock_count_ += std::exchange(entry->second.timestamp, timestamp) ? 0 : 1;
+  }
+}
+
+Blockers LockTable::list_timestamp_conflicts(const TransactionId& requester,
+                                             program::KeyRangeView range,
+                                             Timestamp timestamp) const {
+  Blockers holders;
+  find_conflicts(requester, range.begin, range.end, LockMode::kShared, holders);
+  const auto compatible = std::ranges::remove_if(holders, [&](const AttemptHeader* holder) {
+    const std::optional<Timestamp>& locked = holders_.at(holder->id).timestamp;
+    return !locked || *locked > timestamp;
+  });
+  holders.erase(compatible.begin(), compatible.end());
+  return holders;
+}
+
+std::optional<Timestamp> LockTable::find_locked_timestamp(const AttemptId& attempt,
+                                                          std::span<const Intent> intents) const {
+  const auto entry = holders_.find(attempt);
+  if (entry == holders_.end() || entry->second.timestamp == kPendingTimestamp) {
+    return std::nullopt;
+  }
+  const Holder& holder = entry->second;
+  const auto is_locked = [&](const Intent& intent) {
+    const ByteView key = intent.operation.key;
+    return holder.exclusive_keys.has_any_key(key, {}) ||
+           std::ranges::any_of(std::span(holder.locks).first(holder.indexed_count),
+                               [&](const Lock& lock) { return lock.range.begin == key; });
+  };
+  return std::ranges::all_of(intents, is_locked) ? holder.timestamp : std::nullopt;
 }
 
 }  // namespace firmdb::participant

@@ -1,6 +1,7 @@
 // Shared and exclusive locks on keys and ranges. They live in the leader's memory only: a lock
 // keeps other work away so that validation succeeds, and validation alone ensures serializability.
-// The result of a block's statement relies on locks only after site::LockCheck.
+// The result of a block's statement relies on locks only after site::LockCheck, and a proposal
+// below the clock only after find_locked_timestamp().
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -31,9 +32,14 @@ class LockTable {
     /// By the columns that were read.
     absl::btree_map<program::ColumnMask, KeyRangeSet> locked_keys;
     KeyRangeSet exclusive_keys;
+    /// Set for a timestamp lock: see site::LockTimestamp.
+    std::optional<Timestamp> timestamp;
     /// The last find_conflicts() call that listed it.
     mutable std::uint64_t listed_in_search = 0;
   };
+
+  /// Holder::timestamp until all locks are granted. It stops votes, but no read.
+  static constexpr Timestamp kPendingTimestamp{UINT64_MAX};
 
   [[nodiscard]] bool empty() const { return holders_.empty(); }
   [[nodiscard]] const std::map<AttemptId, Holder>& get_holders() const { return holders_; }
@@ -50,6 +56,17 @@ class LockTable {
   /// Returns false if the attempt has no lock.
   bool release_locks(const AttemptId& attempt);
 
+  [[nodiscard]] bool has_timestamp_locks() const { return timestamp_lock_count_ > 0; }
+  /// Makes the locks of `attempt`, if it has any, a timestamp lock.
+  void set_timestamp(const AttemptId& attempt, Timestamp timestamp);
+  /// Lists the other holders of timestamp locks on `range`, at or below `timestamp`.
+  [[nodiscard]] Blockers list_timestamp_conflicts(const TransactionId& requester,
+                                                  program::KeyRangeView range,
+                                                  Timestamp timestamp) const;
+  /// Returns nullopt unless `attempt` has a granted timestamp lock on the rows of all `intents`.
+  [[nodiscard]] std::optional<Timestamp> find_locked_timestamp(
+      const AttemptId& attempt, std::span<const Intent> intents = {}) const;
+
  private:
   struct Grant {
     const Holder* holder = nullptr;
@@ -60,6 +77,7 @@ class LockTable {
   absl::btree_multimap<program::Key, Grant, std::less<>> point_grants_;
   /// Those with locks that are not in `point_grants_`.
   absl::btree_map<AttemptId, const Holder*> large_holders_;
+  std::size_t timestamp_lock_count_ = 0;
   mutable std::uint64_t search_count_ = 0;
 };
 

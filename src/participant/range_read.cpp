@@ -1,5 +1,6 @@
 #include "participant/range_read.h"
 
+#include "participant/sample_rate.h"
 #include "participant/used_columns.h"
 #include "state/row_edit.h"
 
@@ -158,6 +159,9 @@ program::StoredRow read_sensor(RangeRead& read, ByteView key, const state::Versi
   if (!std::holds_alternative<std::monostate>(read.sample_filter) &&
       is_omitted(read, key, version, is_latest)) {
     return {};
+  }
+  if (read.sample_rate_millihertz) [[unlikely]] {
+    *read.sample_rate_millihertz += estimate_sample_rate(sensors, key, version, timestamp);
   }
   program::StoredRow result{version.row, version.timestamp, convert_expiry(read, version)};
   if (entry != nullptr) {

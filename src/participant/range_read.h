@@ -49,6 +49,8 @@ struct RangeRead {
   /// With that and program::UsedColumns: program::Table::row_padding, if the site knows it.
   ByteView row_padding;
   WallTime steady_time;
+  /// If set, each sensor that is read adds to it: see site::ReadReply.
+  std::optional<std::uint64_t> sample_rate_millihertz;
 
   std::optional<site::Cause> failure;
   Blockers blockers;

@@ -25,6 +25,14 @@ bool is_locking(const site::Read& request) {
       request.items, [](const site::ReadItem& item) { return item.lock != LockMode::kNone; });
 }
 
+/// Which timestamp locks `request` takes away.
+Preemption select_preemption(const site::Read& request) {
+  if (request.is_predicted) {
+    return Preemption::kNone;
+  }
+  return request.has_locks ? Preemption::kOutranked : Preemption::kLessCritical;
+}
+
 /// Such a read has the size limits for each range, and a reply whenever a range is complete.
 bool is_local_snapshot(const site::Read& request, ShardId shard) {
   return request.header.get_home() == shard && !is_locking(request);
@@ -177,10 +185,38 @@ void ReadService::send_reply(const Reply& reply, const site::Barrier& barrier,
 
 void ReadService::handle_reads(const site::ReadBatch<site::Read>& batch) {
   batch.visit_bodies([&](ByteView body) {
-    if (auto pending = decode_request<PendingRead>(body, batch.is_shared)) {
-      handle_read(std::move(pending));
+    auto pending = decode_request<PendingRead>(body, batch.is_shared);
+    if (!pending) {
+      return;
     }
+    if (const site::Read& request = pending->request; request.commit_lead) [[unlikely]] {
+      const Instant now = context_.node.now;
+      const Duration delay =
+          std::min(*request.commit_lead, context_.log.to_site_time(request.snapshot) - now.wall);
+      if (delay > Duration() && request.snapshot > context_.log.get_clock()) {
+        future_reads_.add_timer(now.monotonic + delay, std::move(pending));
+        return;
+      }
+    }
+    handle_read(std::move(pending));
   });
+}
+
+MonotonicTime ReadService::poll() {
+  const MonotonicTime now = context_.node.now.monotonic;
+  delete_retention_.poll(conflicts_.get_locks(), now);
+  future_reads_.run_due_timers(
+      now, [&](std::shared_ptr<PendingRead>& pending) { handle_read(std::move(pending)); });
+  return future_reads_.get_next_time();
+}
+
+void ReadService::check_timestamp_locks(const AttemptHeader& header, program::KeyRangeView range,
+                                        Preemption preemption, RangeRead& read) {
+  if (conflicts_.get_locks().has_timestamp_locks()) [[unlikely]] {
+    conflicts_.clear_timestamp_conflicts(header, range, read.reader.position.first, preemption,
+                                         read.blockers);
+    read.blocker_keys.resize(read.blockers.size(), range.begin);
+  }
 }
 
 void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
@@ -322,8 +358,9 @@ bool ReadService::scan_system_table(PendingRead& pending, const site::ReadItem& 
 }
 
 std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read) {
-  const std::span<const site::ReadItem> items = pending.request.items;
-  const bool has_limits_per_range = is_local_snapshot(pending.request, context_.get_shard());
+  const site::Read& request = pending.request;
+  const std::span<const site::ReadItem> items = request.items;
+  const bool has_limits_per_range = is_local_snapshot(request, context_.get_shard());
   program::StoredRowBuffer& rows = context_.row_scratch;
   rows.clear();
   step_results_.clear();
@@ -346,7 +383,11 @@ std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read) {
     } else {
       const std::size_t earlier_cost = read.cost;
       read.sample_filter = item.sample_filter;
+      check_timestamp_locks(request.header, item.range, select_preemption(request), read);
       read.read_range(item.range, item.row_limit, &rows);
+      if (request.commit_lead && has_tied_write(read)) [[unlikely]] {
+        read.failure = Cause::kConflict;
+      }
       // A range without rows takes time too.
       read.cost = std::max(read.cost, earlier_cost + 1);
       if (read.continuation) {
@@ -383,7 +424,9 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
         .step_offset = context_.node.steps.get_offset(),
         .forward_offset = context_.log.get_forward_offset(),
         .stable_since = context_.node.steps.get_stable_since(),
-        .is_below_fence = !request.fences.empty() && read_at < fences_.get_raise_timestamp()};
+        .is_below_fence = !request.fences.empty() && read_at < fences_.get_raise_timestamp(),
+        .sample_rate_millihertz =
+            request.needs_sample_rate ? std::optional<std::uint64_t>(0) : std::nullopt};
   };
   RangeRead read = is_first_step ? begin_read() : RangeRead(*pending->paused_read);
   const std::size_t next_index = read_items(*pending, read);
@@ -442,6 +485,7 @@ void ReadService::split_read(const site::Read& request, Timestamp snapshot) {
   site::Read locking{request.header, request.snapshot, {}, true, request.catalog_version};
   site::Read unlocked{request.header, snapshot, {}, true, request.catalog_version};
   locking.fences = unlocked.fences = request.fences;
+  locking.needs_sample_rate = unlocked.needs_sample_rate = request.needs_sample_rate;
   for (const site::ReadItem& item : request.items) {
     (item.lock == LockMode::kNone ? unlocked : locking).items.push_back(item);
   }
@@ -488,7 +532,8 @@ void ReadService::send_rows(PendingRead& pending, const RangeRead& read, ByteVie
                               results,
                               context_.node.get_steady_time() - read.step_offset,
                               list_newer_validities(get_catalog_(), request),
-                              context_.term};
+                              context_.term,
+                              read.sample_rate_millihertz.value_or(0)};
   const AttemptHeader& header = request.header;
   if (read.is_page_end()) [[unlikely]] {
     const Instant now = context_.node.now;
@@ -599,6 +644,7 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
     if (std::holds_alternative<program::UsedColumns>(validated.sample_filter)) {
       read.row_padding = find_row_padding(get_catalog_(), validated.range.begin);
     }
+    check_timestamp_locks(header, validated.range, Preemption::kOutranked, read);
     read.read_range(validated.range, validated.row_limit, nullptr);
     // A range without rows takes time too.
     ++read.cost;

@@ -30,6 +30,13 @@ inline bool is_system_key(ByteView key) {
   return table < program::kFirstDefinitionId && table != program::kHoldOffsTable;
 }
 
+/// Whether the last range of `read` has a write at the very timestamp of `read`. A writer that is
+/// to commit there cannot use that range, because versions lack the transaction ids that break the
+/// tie.
+inline bool has_tied_write(const RangeRead& read) {
+  return read.newest_write == read.reader.position.first;
+}
+
 /// Returns the barrier after which the result of `read` survives a failover.
 site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std::uint64_t round);
 
@@ -50,7 +57,8 @@ class ReadService {
 
   void handle_reads(const site::ReadBatch<site::Read>& batch);
   void handle_validations(const site::ReadBatch<site::Validate>& batch);
-  void poll() { delete_retention_.poll(conflicts_.get_locks(), context_.node.now.monotonic); }
+  /// Returns when to call it again.
+  MonotonicTime poll();
 
  private:
   template <typename Request>
@@ -62,6 +70,9 @@ class ReadService {
   template <typename Pending>
   std::shared_ptr<Pending> decode_request(ByteView encoded, bool can_share_reply);
   void handle_read(std::shared_ptr<PendingRead> pending);
+  /// Adds the timestamp locks on `range` that `read` must wait for to its blockers.
+  void check_timestamp_locks(const AttemptHeader& header, program::KeyRangeView range,
+                             Preemption preemption, RangeRead& read);
   void schedule_read(std::shared_ptr<PendingRead> pending);
   void prefetch_items(const site::Read& request, PrefetchStage stage) const;
   void handle_validate(const std::shared_ptr<PendingValidation>& pending);
@@ -107,6 +118,8 @@ class ReadService {
   GuardEvaluator guards_;
   ByteWriter step_results_;
   SentPages sent_pages_;
+  /// See site::Read::commit_lead.
+  sched::TimerQueue<std::shared_ptr<PendingRead>> future_reads_;
   DeleteRetention delete_retention_{context_.state.rows, context_.log.get_clock()};
   /// By the index of the last item, which is in every resent copy.
   ActiveRequests<std::pair<AttemptId, std::uint32_t>, PendingRead> active_reads_;

@@ -54,6 +54,13 @@ bool VoteChecker::exceeds_memory_limit(const PreparedAttempt& attempt) const {
 
 VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
   VoteCheck check;
+  if (conflicts_.get_locks().has_timestamp_locks()) [[unlikely]] {
+    // A guard reads its row, so this precedes the guards, and covers the rows without a write.
+    check_timestamp_locks(attempt, check);
+    if (!check.blockers.empty()) {
+      return check;
+    }
+  }
   const bool is_far_from_bounds = RunningBounds::try_admit_attempt(attempt);
   const std::size_t max_intent_count =
       (is_far_from_bounds ? kMaxIntentsPerRow : kMaxExaminedIntents) +
@@ -93,6 +100,18 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
     }
   }
   return check;
+}
+
+void VoteChecker::check_timestamp_locks(const PreparedAttempt& attempt, VoteCheck& check) {
+  for (const Intent& intent : attempt.intents) {
+    check.key = intent.operation.key;
+    conflicts_.clear_timestamp_conflicts(
+        attempt.header, {check.key, {}}, LockTable::kPendingTimestamp,
+        attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked, check.blockers);
+    if (!check.blockers.empty()) {
+      return;
+    }
+  }
 }
 
 void VoteChecker::check_reservations(PreparedAttempt& attempt, VoteCheck& check) {

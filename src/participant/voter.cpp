@@ -18,17 +18,19 @@ Voter::Voter(const Dependencies& dependencies)
       checker_(dependencies.checker),
       conflicts_(dependencies.conflicts) {}
 
-void Voter::handle_prepare(site::Prepare request) {
+void Voter::handle_prepare(site::Prepare request,
+                           const std::optional<site::LockedTimestamp>& locked) {
   const state::BlockHeader& header = request.header;
   if (header.id.home == port_.get_shard()) {
     // Its attempts have just had their turn in the queue.
-    serve_prepare(std::move(request), false);
+    serve_prepare(std::move(request), false, locked);
   } else if (conflicts_.has_capacity(header.criticality)) {
     const Criticality criticality = header.criticality;
     const WallTime deadline = request.deadline;
-    conflicts_.push_task(criticality, deadline, [this, request = std::move(request)]() mutable {
-      serve_prepare(std::move(request), false);
-    });
+    conflicts_.push_task(criticality, deadline,
+                         [this, request = std::move(request), locked]() mutable {
+                           serve_prepare(std::move(request), false, locked);
+                         });
   } else {
     for (const Slot slot : state::SlotRange(request.slots)) {
       conflicts_.reject_attempt({header.id, slot}, Cause::kOverload, header.criticality);
@@ -60,7 +62,8 @@ SlotMask Voter::skip_known_slots(const site::Prepare& request) {
   return known_slots;
 }
 
-void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
+void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
+                          const std::optional<site::LockedTimestamp>& locked) {
   const SlotMask open_slots = request.slots & ~skip_known_slots(request);
   if (open_slots == 0) {
     return;
@@ -80,6 +83,9 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final) {
   raise_fences(*vote, open_slots);
   const Timestamp snapshot = port_.log.assign_timestamp();
   logged.proposal = port_.log.assign_timestamp();
+  if (locked && conflicts_.try_convert_locks(*locked, vote->intents)) [[unlikely]] {
+    logged.proposal = locked->timestamp;
+  }
   vote->voted_at = port_.node.now.monotonic;
   const WallTime min_recovery_time = requester_.get_min_recovery_time(logged.header);
   for (const Slot slot : state::SlotRange(open_slots)) {

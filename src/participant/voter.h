@@ -28,7 +28,9 @@ class Voter {
 
   explicit Voter(const Dependencies& dependencies);
 
-  void handle_prepare(site::Prepare request);
+  /// `locked` is as in site::LockedPrepare.
+  void handle_prepare(site::Prepare request,
+                      const std::optional<site::LockedTimestamp>& locked = {});
   void prefetch_resolve(const site::Resolve& message, PrefetchStage stage) const;
   void handle_resolve(const site::Resolve& message);
   void handle_shard_event(const site::ShardEvent& event);
@@ -47,7 +49,8 @@ class Voter {
   };
 
   /// With `is_memory_final`, the memory limit rejects a slot instead of delaying it.
-  void serve_prepare(site::Prepare request, bool is_memory_final);
+  void serve_prepare(site::Prepare request, bool is_memory_final,
+                     const std::optional<site::LockedTimestamp>& locked = {});
   /// Repeats the logged votes on the slots of `request`. Returns those that need no vote.
   SlotMask skip_known_slots(const site::Prepare& request);
   /// `snapshot` precedes the proposal. Returns true for a yes vote.

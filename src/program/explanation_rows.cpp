@@ -123,7 +123,13 @@ Row describe_end(const ExecutionContext& context, const ExplainedRun& run,
     details.emplace_back(sites.empty() ? "no votes" : "vote at home");
   }
   add_round(is_remote, "votes at " + format_sites(sites));
-  add_round(!sites.empty() && run.round_count > 0, "validation of the reads");
+  const bool uses_readings = !run.effects.readings.empty();
+  add_round(!sites.empty() && run.round_count > 0,
+            uses_readings ? "validation of the reads, or for fast sensors timestamp locks"
+                          : "validation of the reads");
+  if (is_remote && run.round_count == 0 && uses_readings) {
+    details.emplace_back("for fast sensors, timestamp locks add a round trip");
+  }
   add_round(is_remote && context.site_count > 2, "witness");
   add_round(is_remote && run.effects.returned.cell_count > 0, "returned values");
   if (!run.effects.triggers.empty()) {

@@ -13,6 +13,9 @@ Key make_table_prefix(TableId table);
 
 /// Returns the smallest key that is greater than every key that starts with `prefix`.
 Key make_prefix_end(Key prefix);
+inline KeyRange make_table_range(TableId table) {
+  return {make_table_prefix(table), make_prefix_end(make_table_prefix(table))};
+}
 
 /// Appends one key column. The bytes are unspecified if `value` is NULL or unknown.
 void append_key_column(Key& key, Datum value);

@@ -148,10 +148,16 @@ void Leader::handle_site_message(ShardId sender, site::Message& message) {
           [&](state::Watermark& body) { collector_.handle_watermark(sender, body); },
           [&](site::ReadBatch<site::Read>& body) { reads_.handle_reads(body); },
           [&](site::ReadBatch<site::ReadReply>& body) { execution.handle_replies(sender, body); },
+          [&](site::LockTimestamp& body) { locker_.handle_request(std::move(body)); },
+          [&](site::TimestampLocked& body) { execution.handle_grant(sender, body); },
           [&](site::AwaitReading& body) { ingest_.handle_await(body); },
           [&](site::Prepare& body) {
             catalog_service_.require_role_version(body.role_version);
             voter_.handle_prepare(std::move(body));
+          },
+          [&](site::LockedPrepare& body) {
+            catalog_service_.require_role_version(body.prepare.role_version);
+            voter_.handle_prepare(std::move(body.prepare), body.locked_timestamp);
           },
           [&](site::YesVote& body) { decider.handle_vote(sender, body); },
           [&](site::Rejection& body) { handle_rejection(sender, body); },
@@ -338,14 +344,14 @@ MonotonicTime Leader::poll() {
   }
   events_.poll();
   digests_.poll();
-  reads_.poll();
+  const MonotonicTime read_at = reads_.poll();
   const MonotonicTime seal_at = context_.log.poll();
   context_.read_batches.flush_batches();
   if (long_poll_started_at_ || has_local_messages ||
       !context_.router.get_local_messages().empty()) {
     return now.monotonic;
   }
-  return std::min({next_time, seal_at, std::max(get_next_task_time(), now.monotonic)});
+  return std::min({next_time, read_at, seal_at, std::max(get_next_task_time(), now.monotonic)});
 }
 
 void Leader::describe_load(protocol::StatusReply& status) const {

@@ -6,6 +6,7 @@
 
 #include "participant/block_collector.h"
 #include "participant/read_service.h"
+#include "participant/timestamp_locker.h"
 #include "participant/voter.h"
 #include "participant/witness.h"
 
@@ -173,6 +174,7 @@ class Leader final : public state::StateObserver {
   participant::ConflictManager conflicts_{context_, context_.queue};
   participant::FenceEnforcer fences_{context_, context_.state.fences, intents_};
   participant::ReadService reads_;
+  participant::TimestampLocker locker_{context_, conflicts_, fences_};
   participant::VoteChecker checker_{context_.state.rows, context_.memory_limit, conflicts_};
   participant::Voter voter_{{context_, context_.state.votes, context_.state.watermarks, fences_,
                              intents_, checker_, conflicts_}};
@@ -184,7 +186,8 @@ class Leader final : public state::StateObserver {
   ArmingService arming_{context_, catalog_};
   ArmingConfirmer confirmer_{context_, link_, arming_};
   TransactionService transactions_{context_, link_, programs_, coordinator_, confirmer_};
-  txn::Coordinator coordinator_{context_, programs_.get_catalogs(), firings_, transactions_};
+  txn::Coordinator coordinator_{context_, programs_.get_catalogs(), firings_, transactions_,
+                                conflicts_.get_locks()};
 
   rules::HandoffService handoffs_{context_, coordinator_, fences_};
   rules::ExpectedFiringMonitor expected_firings_{context_, coordinator_};

@@ -104,6 +104,11 @@ struct Read {
   /// Set if it requests a lock and has none yet: with a later grant, it may lack the time to
   /// commit.
   std::optional<WallTime> lock_deadline;
+  /// The reply needs ReadReply::sample_rate_millihertz.
+  bool needs_sample_rate = false;
+  /// Set if the attempt is to commit at `snapshot`: see LockTimestamp. That is a future timestamp,
+  /// which the site awaits for at most this long, so that the read does not advance its clock.
+  std::optional<Duration> commit_lead;
 };
 
 struct ReadResult {
@@ -122,6 +127,34 @@ struct ReadReply {
   std::vector<program::TableValidity> newer_validities;
   /// The sender's, in which it keeps the locks of these reads.
   state::Term term{};
+  /// The sum over the sensors that were read. Only for Read::needs_sample_rate.
+  std::uint64_t sample_rate_millihertz = 0;
+};
+
+/// Requests exclusive locks that also stop the reads at or above a timestamp. While the site has
+/// them, the reader can write these rows at that timestamp, however far the clock has advanced.
+struct LockTimestamp {
+  AttemptHeader header;
+  Timestamp timestamp{};
+  std::vector<program::KeyRange> ranges;
+  /// Each is locked as a whole if it has few rows at the site.
+  std::vector<program::TableId> tables;
+  /// The site raises these before it chooses the timestamp.
+  std::vector<state::Fence> fences;
+};
+
+struct TimestampLocked {
+  AttemptId attempt;
+  /// The requested one, or a later one if the site's clock had reached that.
+  Timestamp timestamp{};
+  /// Those of LockTimestamp::tables that are locked.
+  std::vector<program::TableId> tables;
+};
+
+/// A timestamp at which `reader` has read, and at or above that of its locks.
+struct LockedTimestamp {
+  AttemptId reader;
+  Timestamp timestamp{};
 };
 
 /// Answered by Cause::kReadingArrived once the row has a sample that expires after `expires_at`.
@@ -151,6 +184,12 @@ struct Prepare {
   SlotMask predicted_slots = 0;
   /// NodeContext::role_version of home.
   program::CatalogVersion role_version = 0;
+};
+
+/// For a block of one. The site proposes the locked timestamp, if it still has the reader's locks.
+struct LockedPrepare {
+  Prepare prepare;
+  LockedTimestamp locked_timestamp;
 };
 
 struct YesVote {
@@ -387,7 +426,8 @@ using Message =
                  Rejection, ReadBatch<Validate>, ReadBatch<Validated>, Resolve, Resolved, Inquire,
                  Unlock, BallotMessage, Recover, Handoff, HandoffLogged, CatalogRequest,
                  state::CatalogChunk, Relayed, ArmingRequest, state::ArmingPage, HandoffRelease,
-                 ArmingReply, state::Watermark, Returned>;
+                 ArmingReply, state::Watermark, Returned, LockTimestamp, TimestampLocked,
+                 LockedPrepare>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

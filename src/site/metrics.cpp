@@ -16,10 +16,11 @@ constexpr std::array kCounterNames{"readings_accepted",  "readings_ignored",   "
                                    "restarts_denied",    "exact_fallbacks",    "mispredictions",
                                    "forced_waits",       "skipped_sites",      "read_waits",
                                    "prepare_waits",      "preemptions",        "validations",
-                                   "validation_waits",   "revocations",        "home_ballots",
-                                   "witness_ballots",    "inherited_attempts", "inherited_firings",
-                                   "handoffs",           "relayed_messages",   "leaderships",
-                                   "clock_steps",        "malformed_messages", "log_bytes"};
+                                   "validation_waits",   "timestamp_locks",    "late_lock_grants",
+                                   "revocations",        "home_ballots",       "witness_ballots",
+                                   "inherited_attempts", "inherited_firings",  "handoffs",
+                                   "relayed_messages",   "leaderships",        "clock_steps",
+                                   "malformed_messages", "log_bytes"};
 static_assert(kCounterNames.size() == static_cast<std::size_t>(Counter::kMaxValue) + 1);
 
 void append_reason_samples(const std::string& name, const protocol::Metric::Label& label,

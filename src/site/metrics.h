@@ -41,6 +41,8 @@ enum class Counter : std::uint8_t {
   kPreemptions,
   kValidations,
   kValidationWaits,
+  kTimestampLocks,
+  kLateLockGrants,
   kRevocations,
   kHomeBallots,
   kWitnessBallots,

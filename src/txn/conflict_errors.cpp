@@ -49,11 +49,20 @@ Error make_deadline_error(const Transaction& transaction) {
                 describe_rows(*table, request.site, request.range.begin, request.range.is_point())};
       }
     }
+    if (const auto& locks = transaction.attempt.run->timestamp_locks;
+        locks && !locks->pending_shards.empty()) {
+      return {Reason::kDeadlineMissed, fmt::format("still waiting for timestamp locks at site {}",
+                                                   locks->pending_shards.front())};
+    }
   }
-  return {Reason::kDeadlineMissed,
-          transaction.conflict_message
-              ? "after an earlier attempt failed: " + *transaction.conflict_message
-              : ""};
+  return {Reason::kDeadlineMissed};
+}
+
+void append_earlier_conflict(const Transaction& transaction, Error& error) {
+  if (error.reason == Reason::kDeadlineMissed && transaction.conflict_message) {
+    error.message += fmt::format("{}after an earlier attempt failed: {}",
+                                 error.message.empty() ? "" : ", ", *transaction.conflict_message);
+  }
 }
 
 }  // namespace firmdb::txn

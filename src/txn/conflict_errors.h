@@ -12,4 +12,7 @@ Error make_conflict_error(const Transaction& transaction, ShardId shard,
 /// For a transaction that has reached its control point. It names a lock that it has not got.
 Error make_deadline_error(const Transaction& transaction);
 
+/// If `error` is a missed deadline, adds the transaction's latest conflict to its message.
+void append_earlier_conflict(const Transaction& transaction, Error& error);
+
 }  // namespace firmdb::txn

@@ -20,10 +20,11 @@ constexpr std::uint8_t kMaxAttemptCount = 32;
 }  // namespace
 
 Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catalogs,
-                         FiringFactory& firings, ClientListener& listener)
+                         FiringFactory& firings, ClientListener& listener,
+                         const participant::LockTable& locks)
     : context_(context),
       listener_(listener),
-      execution_({context, catalogs, firings, *this, admission_, decider_}) {
+      execution_({context, catalogs, firings, *this, admission_, decider_, locks}) {
   decider_.inherit_blocks();
   results_.inherit_results([this](const state::AttemptHeader& header) { inherit_attempt(header); });
   context_.state.firings.visit_all([&](const state::Firing& firing) {
@@ -238,6 +239,7 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
   }
   Run& run = transaction.attempt.get_run();
   state::Verdict& verdict = run.verdict;
+  append_earlier_conflict(transaction, error);
   shorten_message(error.message);
   verdict = {status, std::move(error), transaction.serialized_at, get_time(), transaction.timeline};
   if (status != Status::kCommitted) {

@@ -30,7 +30,7 @@ class Coordinator final : private DeciderListener {
  public:
   /// Takes over the undecided attempts of earlier terms, and their firings except sensors' roots.
   Coordinator(site::LeaderContext& context, const CatalogCache& catalogs, FiringFactory& firings,
-              ClientListener& listener);
+              ClientListener& listener, const participant::LockTable& locks);
 
   Admission& get_admission() { return admission_; }
   Execution& get_execution() { return execution_; }

@@ -92,8 +92,8 @@ void Decider::inherit_block(const state::HomeBlock& logged) {
 
 AttemptId Decider::add_attempt(Transaction& owner, const AttemptPlan& plan,
                                const state::ShardList& witnesses, const program::WriteSet& writes) {
-  // The slots of a block wait for each other's transfer and vote.
-  const bool fills_block = writes.bytes.size() >= kMaxBlockBytes;
+  // The slots of a block wait for each other's transfer and vote, and share their proposal.
+  const bool fills_block = writes.bytes.size() >= kMaxBlockBytes || plan.locked_timestamp;
   auto open = std::ranges::find_if(unsealed_blocks_, [&](const OpenBlock* block) {
     return !fills_block && block->header.criticality == plan.criticality &&
            block->header.witnesses == witnesses;
@@ -104,10 +104,12 @@ AttemptId Decider::add_attempt(Transaction& owner, const AttemptPlan& plan,
         &add_block({{port_.get_shard(), port_.term, ++block_count_}, plan.criticality, witnesses}));
   }
   OpenBlock& block = **open;
+  block.locked_timestamp = plan.locked_timestamp;
   const AttemptId id{block.header.id, block.add_slot(owner, plan, writes, scratch_)};
   block.seal_at =
       std::min(block.seal_at, find_batch_end(block, id.slot, port_.node.policy.batch_interval));
-  if (block.slots.size() == state::kMaxSlotCount || block.byte_count >= kMaxBlockBytes) {
+  if (fills_block || block.slots.size() == state::kMaxSlotCount ||
+      block.byte_count >= kMaxBlockBytes) {
     seal_block(block);
   }
   return id;
@@ -150,8 +152,15 @@ void Decider::send_prepare(const OpenBlock& block, const Participant& participan
     control_point = std::min(control_point, block.slots[slot].control_point);
   }
   if (slots != 0) {
-    port_.send_request(participant.shard, participant.prepare, block.header.criticality, deadline,
-                       control_point);
+    const auto send_request = [&](const auto& request) {
+      port_.send_request(participant.shard, request, block.header.criticality, deadline,
+                         control_point);
+    };
+    if (block.locked_timestamp) [[unlikely]] {
+      send_request(site::LockedPrepare{participant.prepare, *block.locked_timestamp});
+    } else {
+      send_request(participant.prepare);
+    }
     // A resent prepare includes the dropped slots, whose abort may have been lost with it.
     send_resolve(block, participant, block.dropped, std::nullopt, std::nullopt);
   }

@@ -20,14 +20,6 @@ namespace {
 constexpr std::size_t kMaxInlineSteps = 65'536;
 constexpr std::size_t kMaxPredictingBacklog = 64;
 
-/// With `awaits_rows`, the wait for them hides a slower confirmation.
-void protect_snapshot(site::LogWriter& log, Run& run, bool awaits_rows) {
-  const site::Barrier confirmed =
-      awaits_rows ? log.request_lazy_confirmation() : site::Barrier{log.request_confirmation()};
-  run.barrier = {confirmed.round, std::max({confirmed.entry_count, run.barrier.entry_count,
-                                            log.protect_timestamp(run.snapshot)})};
-}
-
 bool has_write(const program::WriteSet& writes) {
   return std::ranges::any_of(writes.parts, [&](const program::WriteSet::Part& part) {
     return std::ranges::any_of(
@@ -36,9 +28,9 @@ bool has_write(const program::WriteSet& writes) {
   });
 }
 
-bool is_reading_entry(const Transaction& transaction, const ReadSet::Entry& entry) {
+bool is_reading_key(const Transaction& transaction, ByteView key) {
   const program::Table* table =
-      transaction.catalog->find_table(program::get_table_id(entry.request.range.begin));
+      key.empty() ? nullptr : transaction.catalog->find_table(program::get_table_id(key));
   return table != nullptr && table->kind == program::TableKind::kReading;
 }
 
@@ -46,7 +38,7 @@ bool is_reading_entry(const Transaction& transaction, const ReadSet::Entry& entr
 /// deadlock if that writer waited for a predicted child.
 bool awaits_only_readings(const Transaction& check) {
   return std::ranges::all_of(check.attempt.run->reads.get_entries(), [&](const auto& entry) {
-    return !entry.is_pending() || is_reading_entry(check, entry);
+    return !entry.is_pending() || is_reading_key(check, entry.request.range.begin);
   });
 }
 
@@ -111,8 +103,33 @@ void Execution::begin_attempt(Transaction& transaction) {
   context_.node.metrics.increment(Counter::kAttempts);
 }
 
+Run& Execution::begin_reader(Transaction& transaction) {
+  Attempt& attempt = transaction.attempt;
+  Run& run = attempt.get_run();
+  run.reader = attempt.header.id = {{context_.get_shard(), context_.term, ++reader_count_}};
+  run.snapshot = attempt.timestamp;
+  run.has_outdated_catalog = transaction.catalog != catalogs_.get_latest();
+  if (transaction.lineage.is_shadow() || transaction.probe) [[unlikely]] {
+    run.reads.disable_locks();
+  } else if (!transaction.is_interactive() && transaction.program->can_write) {
+    run.reads.request_sample_rate();
+  }
+  readers_.emplace(reader_count_, &transaction);
+  return run;
+}
+
+void Execution::protect_snapshot(Run& run, bool awaits_rows) {
+  site::LogWriter& log = context_.log;
+  const site::Barrier confirmed =
+      awaits_rows ? log.request_lazy_confirmation() : site::Barrier{log.request_confirmation()};
+  run.barrier = {confirmed.round, std::max({confirmed.entry_count, run.barrier.entry_count,
+                                            log.protect_timestamp(run.snapshot)})};
+}
+
 void Execution::release_locks(const Attempt& attempt) {
-  for (const ShardId shard : attempt.run->reads.list_locked_shards()) {
+  const Run& run = *attempt.run;
+  for (const ShardId shard :
+       run.timestamp_locks ? run.timestamp_locks->shards : run.reads.list_locked_shards()) {
     const WallTime deadline = attempt.header.deadline;
     context_.send_release(shard, site::Unlock{*attempt.run->reader, deadline}, deadline);
   }
@@ -222,7 +239,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
   program::ExecutionContext execution = make_execution_context(transaction);
   execution.max_steps = kMaxInlineSteps;
   speculator_.enable_speculation(transaction, execution);
-  AttemptReadSource source(context_, run.reads, transaction.info.id, run.snapshot,
+  AttemptReadSource source(context_, locks_, run.reads, transaction.info.id, run.snapshot,
                            transaction.is_interactive() || transaction.locks_all_reads);
   source.track_snapshot_age(execution);
   // Only a finished run may change the effects of the earlier statements.
@@ -278,6 +295,11 @@ void Execution::run_transaction(Transaction& transaction) {
   }
   if (!transaction.attempt.has_started) {
     begin_attempt(transaction);
+    if (transaction.lock_plan && transaction.lock_plan->is_enabled() &&
+        transaction.parent_state == ParentState::kLogged) [[unlikely]] {
+      request_timestamp_locks(transaction);
+      return;
+    }
     if (try_run_template(transaction)) {
       return;
     }
@@ -307,23 +329,18 @@ bool Execution::try_run_template(Transaction& transaction) {
 }
 
 void Execution::run_interpreter(Transaction& transaction) {
-  Attempt& attempt = transaction.attempt;
-  Run& run = attempt.get_run();
+  Run& run = transaction.attempt.get_run();
   const bool is_first_run = !run.reader;
   if (is_first_run) {
-    run.reader = attempt.header.id = {{context_.get_shard(), context_.term, ++reader_count_}};
-    run.snapshot = attempt.timestamp;
-    run.has_outdated_catalog = transaction.catalog != catalogs_.get_latest();
-    if (transaction.lineage.is_shadow() || transaction.probe) [[unlikely]] {
-      run.reads.disable_locks();
-    }
-    readers_.emplace(reader_count_, &transaction);
+    begin_reader(transaction);
+  } else if (run.timestamp_locks && !finish_lock_round(transaction)) [[unlikely]] {
+    return;
   }
   run.started_at = run.started_at.value_or(context_.node.now.monotonic);
   std::optional<program::ExecutionResult> step = execute_step(transaction);
   // A triggered transaction needs no barrier: its result leaves only through the log.
   if (is_first_run && transaction.client) {
-    protect_snapshot(context_.log, run, step && step->status == ExecutionStatus::kNeedsRows);
+    protect_snapshot(run, step && step->status == ExecutionStatus::kNeedsRows);
   }
   if (!coordinator_.check_parent_rows(transaction) || !charge_reads(transaction)) {
     return;
@@ -364,7 +381,7 @@ void Execution::run_interpreter(Transaction& transaction) {
 void Execution::end_statement(Transaction& transaction) {
   Run& run = *transaction.attempt.run;
   for (ReadSet::Entry& entry : run.reads.get_entries()) {
-    if (!entry.requested_at && is_reading_entry(transaction, entry)) {
+    if (!entry.requested_at && is_reading_key(transaction, entry.request.range.begin)) {
       // Later statements reuse the readings that this one has fetched, and samples ignore locks.
       entry.requested_at = run.started_at;
       entry.lock_term.reset();
@@ -420,7 +437,7 @@ void Execution::predict_children(Transaction& check) {
   Run& run = *check.attempt.run;
   // The guessed branches must add nothing to the check's own reads.
   ReadSet reads;
-  AttemptReadSource source(context_, reads, check.info.id, run.snapshot, false);
+  AttemptReadSource source(context_, locks_, reads, check.info.id, run.snapshot, false);
   program::ExecutionContext execution = make_execution_context(check);
   execution.max_steps = kMaxInlineSteps;
   std::size_t step_count = 0;
@@ -438,6 +455,10 @@ void Execution::handle_reply(ShardId sender, const site::ReadReply& reply) {
     return;
   }
   Attempt& attempt = transaction->attempt;
+  if (reply.read_at < attempt.run->snapshot) [[unlikely]] {
+    // A late grant of a timestamp lock has raised the snapshot since that request.
+    return;
+  }
   attempt.timestamp = std::max(attempt.timestamp, reply.read_at);
   context_.log.observe_timestamp(reply.read_at);
   attempt.run->reads.add_reply(sender, reply);
@@ -457,7 +478,7 @@ void Execution::handle_reply(ShardId sender, const site::ReadReply& reply) {
       attempt.run->expiry_lead,
       context_.node.measure_clock_lead(
           reply.site_time, context_.router.get_round_trip(sender) + context_.log.get_latency()));
-  if (!attempt.run->reads.has_pending_entry()) {
+  if (!transaction->awaits_rows_or_locks()) {
     admission_.enqueue_transaction(*transaction);
   } else {
     report_partial_grant(*transaction);
@@ -500,6 +521,9 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
       transaction->conflict_message = std::make_unique<std::string>(error.message);
       transaction->locks_all_reads =
           transaction->program != nullptr && transaction->program->can_write;
+      if (transaction->lock_plan && is_reading_key(*transaction, rejection.rows.begin)) {
+        record_changed_sensor(*transaction);
+      }
       coordinator_.restart_transaction(*transaction, std::move(error));
       break;
     }

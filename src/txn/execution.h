@@ -25,6 +25,7 @@ class Execution {
     Coordinator& coordinator;
     Admission& admission;
     Decider& decider;
+    const participant::LockTable& locks;
   };
 
   explicit Execution(const Dependencies& dependencies)
@@ -34,6 +35,7 @@ class Execution {
         coordinator_(dependencies.coordinator),
         admission_(dependencies.admission),
         decider_(dependencies.decider),
+        locks_(dependencies.locks),
         skipper_(context_, coordinator_, decider_, readers_) {}
 
   // execution.cpp
@@ -52,6 +54,9 @@ class Execution {
     });
   }
   void handle_rejection(ShardId sender, const site::Rejection& rejection);
+
+  // execution_timestamp_locks.cpp
+  void handle_grant(ShardId sender, const site::TimestampLocked& grant);
 
   // execution_validation.cpp
   /// Validates an executed attempt at `attempt.timestamp` if that is needed, and then concludes it.
@@ -73,6 +78,8 @@ class Execution {
   // execution.cpp. A function that returns false has suspended or ended the transaction.
   bool resolve_program(Transaction& transaction);
   void begin_attempt(Transaction& transaction);
+  /// Gives the attempt its reader id and its snapshot.
+  Run& begin_reader(Transaction& transaction);
   [[nodiscard]] program::ExecutionContext make_execution_context(
       const Transaction& transaction) const;
   /// Returns false, without any effect, if the transaction needs the interpreter.
@@ -91,7 +98,24 @@ class Execution {
   void predict_children(Transaction& check);
   void await_sample(Transaction& transaction, Error error, program::AwaitedReading reading);
   void release_locks(const Attempt& attempt);
+  /// With `awaits_rows`, the wait for them hides a slower confirmation.
+  void protect_snapshot(Run& run, bool awaits_rows);
   void end_statement(Transaction& transaction);
+
+  // execution_timestamp_locks.cpp
+  /// Uses `writes_`. Returns false if the attempt must run again, under timestamp locks.
+  bool check_lock_plan(Transaction& transaction);
+  /// A sensor that the attempt has read has failed its validation.
+  void record_changed_sensor(Transaction& transaction);
+  void restart_with_locks(Transaction& transaction);
+  void request_timestamp_locks(Transaction& transaction);
+  /// Reads the rows of the earlier attempt at `attempt.timestamp`.
+  void prefetch_rows(Transaction& transaction);
+  void send_lock_requests(const Transaction& transaction, std::optional<ShardId> only_shard);
+  /// Returns false if the attempt must read again, at the later timestamp of a grant.
+  bool finish_lock_round(Transaction& transaction);
+  /// Uses `writes_`. Releases the locks at the other shards, and returns what the prepares need.
+  std::optional<site::LockedTimestamp> hand_over_locks(Transaction& transaction);
 
   // execution_background.cpp
   struct BackgroundRun;
@@ -152,6 +176,7 @@ class Execution {
   Coordinator& coordinator_;
   Admission& admission_;
   Decider& decider_;
+  const participant::LockTable& locks_;
   /// The interpreted attempts of this term that have not ended, by the sequence of their reader id.
   SiteSkipper::Readers readers_;
   SiteSkipper skipper_;

@@ -187,7 +187,7 @@ void Execution::read_for_background_run(BackgroundRun& run, ReadSet::Entry& entr
     return;
   }
   Run& attempt = *transaction->attempt.run;
-  AttemptReadSource source(context_, run.reads, transaction->info.id, attempt.snapshot,
+  AttemptReadSource source(context_, locks_, run.reads, transaction->info.id, attempt.snapshot,
                            run.locks_all_reads);
   source.read_local_rows(entry);
   if (transaction->client) {

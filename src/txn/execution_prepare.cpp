@@ -237,6 +237,9 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       !transaction.needs_exact_reads && context_.node.options.use_intents) {
     require_changed_row(writes_);
   }
+  if (attempt.run && !writes_.parts.empty() && !check_lock_plan(transaction)) {
+    return;
+  }
   // An islanded site must commit its own writes, so those need no witness at another site.
   const bool is_local =
       std::ranges::all_of(writes_.parts, [&](const program::WriteSet::Part& part) {
@@ -285,7 +288,9 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .needs_validation = run != nullptr && !run->reads.empty(),
        .has_children = has_children,
        .is_predicted = should_yield(context_, transaction, writes_),
-       .fence_work = make_fence_work(context_, transaction, writes_, has_children)},
+       .fence_work = make_fence_work(context_, transaction, writes_, has_children),
+       .locked_timestamp =
+           run != nullptr && run->timestamp_locks ? hand_over_locks(transaction) : std::nullopt},
       witnesses, writes_);
   skipper_.watch_round(transaction);
   if (has_children && !is_blocked) {

@@ -82,6 +82,9 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
   bool is_local_validation = false;
   if (transaction.stage == Stage::kReading) {
     const Run& run = *attempt.run;
+    if (run.timestamp_locks) [[unlikely]] {
+      send_lock_requests(transaction, only_shard);
+    }
     for (const ShardId shard : run.reads.list_pending_shards()) {
       if (only_shard.value_or(shard) == shard) {
         site::Read request{header,
@@ -93,6 +96,11 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
                            transaction.is_predicted};
         run.reads.fill_read(shard, request);
         request.lock_deadline = request.has_locks ? find_lock_deadline(transaction) : std::nullopt;
+        request.needs_sample_rate = run.reads.needs_sample_rate();
+        if (run.timestamp_locks) [[unlikely]] {
+          request.has_locks = true;
+          request.commit_lead = run.timestamp_locks->lead;
+        }
         // Home has raised them before the attempt.
         if (transaction.episode && shard != context_.get_shard()) {
           request.fences = transaction.episode->extension.fences;

@@ -111,6 +111,12 @@ void Execution::finish_reader(Transaction& transaction) {
 void Execution::validate_attempt(Transaction& transaction, bool are_guards_promised) {
   Attempt& attempt = transaction.attempt;
   Run& run = attempt.get_run();
+  if (transaction.lock_plan && transaction.lock_plan->is_enabled() && !run.timestamp_locks)
+      [[unlikely]] {
+    // It has waited for its parent in check_lock_plan().
+    restart_with_locks(transaction);
+    return;
+  }
   const state::ShardList read_shards = run.reads.list_shards_to_validate(attempt.timestamp);
   if (read_shards.empty() && are_guards_promised) {
     conclude_attempt(transaction);

@@ -34,6 +34,8 @@ struct AttemptPlan {
   bool has_children = false;
   bool is_predicted = false;
   std::optional<state::FenceWork> fence_work;
+  /// If set, it gets a block of its own.
+  std::optional<site::LockedTimestamp> locked_timestamp;
 };
 
 /// The stages of a slot, in the only order in which it can pass them.
@@ -126,6 +128,8 @@ struct OpenBlock {
   [[nodiscard]] bool is_settled() const;
 
   state::BlockHeader header;
+  /// That of its only slot: see AttemptPlan.
+  std::optional<site::LockedTimestamp> locked_timestamp;
   std::array<SlotMask, static_cast<std::size_t>(SlotStage::kChosen) + 1> stages{};
   SlotMask awaiting_parent = 0;
   SlotMask needing_validation = 0;

@@ -135,6 +135,19 @@ ReadSet ReadSet::copy_without_rows() const {
   return copy;
 }
 
+ReadSet ReadSet::copy_for_prefetch(std::span<const SiteId> skipped_sites) const {
+  ReadSet copy;
+  copy.disable_locks();
+  for (const Entry& entry : entries_) {
+    const program::ReadRequest& request = entry.request;
+    if (request.page_columns == 0 && !participant::is_system_key(request.range.begin) &&
+        !std::ranges::binary_search(skipped_sites, request.site)) {
+      copy.find_or_add(request, false);
+    }
+  }
+  return copy;
+}
+
 void ReadSet::complete_entry(Entry& entry, const program::StoredRows& rows, Timestamp read_at) {
   ByteView bytes;
   if (rows.bytes.size() > kMaxSmallRowBytes) {
@@ -161,6 +174,7 @@ void ReadSet::release_entry(Entry& entry) {
 }
 
 void ReadSet::add_reply(ShardId shard, const site::ReadReply& reply) {
+  const std::uint32_t earlier_pending_count = pending_count_;
   for (ByteReader reader(reply.results); !reader.is_at_end();) {
     site::ReadResult result;
     decode_from(reader, result);
@@ -176,6 +190,7 @@ void ReadSet::add_reply(ShardId shard, const site::ReadReply& reply) {
       }
     }
   }
+  add_sample_rate(pending_count_ < earlier_pending_count ? reply.sample_rate_millihertz : 0);
 }
 
 bool ReadSet::try_cancel_site(SiteId site) {
@@ -268,6 +283,11 @@ void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
       reads_.is_full() || participant::is_system_key(request.range.begin)) {
     return;
   }
+  if (locks_.has_timestamp_locks() &&
+      !locks_.list_timestamp_conflicts(transaction_, request.range, snapshot_).empty())
+      [[unlikely]] {
+    return;
+  }
   const bool is_bounded = !request.range.is_point();
   if (!local_read_) {
     local_read_.emplace(participant::RangeRead{
@@ -282,11 +302,14 @@ void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
   read.cost = read.row_count = read.byte_count = 0;
   read.max_cost = is_bounded ? kMaxStepCost - std::min(range_cost_, kMaxStepCost) : SIZE_MAX;
   read.sample_filter = request.sample_filter;
+  read.sample_rate_millihertz =
+      reads_.needs_sample_rate() ? std::optional<std::uint64_t>(0) : std::nullopt;
   context_.row_scratch.clear();
   read.read_range(request.range, request.row_limit, &context_.row_scratch);
   context_.node.charge_rows(read.cost, 0);
   range_cost_ += is_bounded ? read.cost : 0;
-  if (read.is_complete()) {
+  if (read.is_complete() && !participant::has_tied_write(read)) {
+    reads_.add_sample_rate(read.sample_rate_millihertz.value_or(0));
     reads_.complete_entry(entry, context_.row_scratch.get_rows(), snapshot_);
     newest_unlogged_sample_ = std::max(newest_unlogged_sample_, read.newest_unlogged_sample);
   } else {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <memory_resource>
 
-#include "participant/range_read.h"
+#include "participant/lock_table.h"
 #include "program/executor.h"
 #include "site/leader_context.h"
 
@@ -52,6 +52,10 @@ class ReadSet {
   void replace_snapshot_read(program::ReadRequest request);
   /// No later entry takes a lock, so the attempt delays and restarts no other.
   void disable_locks() { can_lock_ = false; }
+  void request_sample_rate() { needs_sample_rate_ = true; }
+  void add_sample_rate(std::uint64_t rate_millihertz) {
+    sample_rate_millihertz_ += rate_millihertz;
+  }
   /// Copies `rows` to the pending `entry`.
   void complete_entry(Entry& entry, const program::StoredRows& rows, Timestamp read_at);
   /// Frees the rows of `entry`. It is still validated, but answers no request any more.
@@ -65,6 +69,9 @@ class ReadSet {
   /// The rows that a run read a round trip ago have left the cache.
   void prefetch_rows() const;
   [[nodiscard]] ReadSet copy_without_rows() const;
+  /// Returns the requests that a run at another timestamp can reuse. None of them takes a lock.
+  /// `skipped_sites` is sorted.
+  [[nodiscard]] ReadSet copy_for_prefetch(std::span<const SiteId> skipped_sites) const;
 
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
@@ -72,6 +79,9 @@ class ReadSet {
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   /// If true, no more rows may be read.
   [[nodiscard]] bool is_full() const { return byte_count_ > kMaxBytes; }
+  /// The sum of site::ReadReply::sample_rate_millihertz, also for the home site.
+  [[nodiscard]] std::uint64_t get_sample_rate() const { return sample_rate_millihertz_; }
+  [[nodiscard]] bool needs_sample_rate() const { return needs_sample_rate_; }
   [[nodiscard]] bool has_optional_entry() const { return has_optional_entry_; }
   [[nodiscard]] bool has_pending_entry() const { return pending_count_ > 0; }
   [[nodiscard]] bool has_locks() const { return has_locks_; }
@@ -109,7 +119,9 @@ class ReadSet {
   std::vector<std::uint32_t> slots_;
   /// Of the keys and rows.
   std::size_t byte_count_ = 0;
+  std::uint64_t sample_rate_millihertz_ = 0;
   std::uint32_t pending_count_ = 0;
+  bool needs_sample_rate_ = false;
   bool can_lock_ = true;
   bool has_locks_ = false;
   bool has_optional_entry_ = false;
@@ -119,9 +131,11 @@ class ReadSet {
 class AttemptReadSource final : public program::ReadSource {
  public:
   /// All range reads of the run together cost at most one step.
-  AttemptReadSource(site::LeaderContext& context, ReadSet& reads, const TransactionId& transaction,
-                    Timestamp snapshot, bool locks_all_reads)
+  AttemptReadSource(site::LeaderContext& context, const participant::LockTable& locks,
+                    ReadSet& reads, const TransactionId& transaction, Timestamp snapshot,
+                    bool locks_all_reads)
       : context_(context),
+        locks_(locks),
         reads_(reads),
         transaction_(transaction),
         snapshot_(snapshot),
@@ -146,6 +160,7 @@ class AttemptReadSource final : public program::ReadSource {
 
  private:
   site::LeaderContext& context_;
+  const participant::LockTable& locks_;
   ReadSet& reads_;
   TransactionId transaction_;
   Timestamp snapshot_;

@@ -48,6 +48,9 @@ state::ShardList SiteSkipper::list_awaited_shards(const Transaction& transaction
   state::ShardList shards;
   if (transaction.stage == Stage::kReading) {
     shards = run.reads.list_pending_shards();
+    if (run.timestamp_locks) {
+      std::ranges::copy(run.timestamp_locks->pending_shards, std::back_inserter(shards));
+    }
   } else if (transaction.stage == Stage::kValidating) {
     for (const ValidatingShard& shard : run.validating_shards) {
       if (shard.is_reply_pending) {
@@ -123,7 +126,7 @@ bool SiteSkipper::check_shards(Transaction& transaction) {
         {Reason::kSiteUnreachable, fmt::format("site {} did not answer", *used_shard)});
     return false;
   }
-  if (transaction.stage == Stage::kReading && !run.reads.has_pending_entry()) {
+  if (transaction.stage == Stage::kReading && !transaction.awaits_rows_or_locks()) {
     coordinator_.get_admission().enqueue_transaction(transaction);
     return false;
   }

@@ -5,7 +5,7 @@
 #include "sched/cost_table.h"
 #include "sched/credit_pool.h"
 #include "txn/catalog_cache.h"
-#include "txn/read_set.h"
+#include "txn/lock_plan.h"
 #include "txn/written_rows.h"
 
 namespace firmdb::txn {
@@ -82,6 +82,22 @@ struct SplitWrites {
   WrittenRows rows;
 };
 
+/// The timestamp locks of an attempt, whose snapshot is also its commit timestamp.
+struct TimestampLocks {
+  /// See site::Read::commit_lead.
+  Duration lead{};
+  /// Those that have been asked for locks, and not yet to release them.
+  state::ShardList shards;
+  /// Those of `shards` whose grant is awaited.
+  state::ShardList pending_shards;
+  /// The highest of the grants.
+  Timestamp timestamp{};
+  /// Transaction::episode at the request, which has its fences.
+  std::shared_ptr<const state::EpisodeLink> episode;
+  /// All locks are granted at or below the snapshot, so the program can run.
+  bool is_complete = false;
+};
+
 /// What an attempt has only if it is interpreted, is validated or ends without the Decider.
 struct Run {
   /// Set for an interpreted attempt.
@@ -90,6 +106,7 @@ struct Run {
   /// The site had adopted a later catalog than the transaction's when `snapshot` was chosen.
   bool has_outdated_catalog = false;
   ReadSet reads;
+  std::unique_ptr<TimestampLocks> timestamp_locks;
   /// The expiries in `reads` and `effects` may be this much too late: they precede a backward step
   /// of site time, or come from a site whose clock is ahead.
   Duration expiry_lead{};
@@ -242,6 +259,8 @@ struct Transaction {
   std::uint8_t misprediction_count = 0;
   bool locks_all_reads = false;
   bool skips_recent_expiries = false;
+  /// Set once an attempt has read sensors and has written.
+  std::unique_ptr<LockPlan> lock_plan;
   /// That of the latest conflict, if it has had one.
   std::unique_ptr<std::string> conflict_message;
   /// Sorted. See program::ExecutionContext.
@@ -299,6 +318,15 @@ struct Transaction {
   /// Its attempt is interpreted on a snapshot that lacks its parent's writes.
   [[nodiscard]] bool precedes_parent() const {
     return parent_rows && attempt.header.parent && attempt.run;
+  }
+  /// Requires Stage::kReading.
+  [[nodiscard]] bool awaits_rows_or_locks() const {
+    const Run& run = *attempt.run;
+    return run.reads.has_pending_entry() ||
+           (run.timestamp_locks &&
+            std::ranges::any_of(run.timestamp_locks->pending_shards, [&](ShardId shard) {
+              return !std::ranges::binary_search(skipped_sites, get_site(shard));
+            }));
   }
   /// Its episode counts a commit with participants as a write.
   [[nodiscard]] bool is_episode_member() const { return episode && episode->rule != 0; }

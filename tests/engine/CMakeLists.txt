@@ -1,2 +1,2 @@
-firmdb_add_test(engine firmdb_sim_faults firmdb_sim_workloads)
+firmdb_add_test(engine firmdb_shedding firmdb_sim_faults firmdb_sim_workloads)
 target_compile_definitions(engine_test PRIVATE FIRMDB_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -17,6 +17,9 @@ add_test(NAME sim.speculative_guards
          COMMAND firmdb-sim --variant speculative_guards --seeds 1..20 --jobs 2)
 set_tests_properties(sim.speculative_guards PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 
+add_test(NAME sim.live_sensors COMMAND firmdb-sim --variant live_sensors --seeds 1..20 --jobs 2)
+set_tests_properties(sim.live_sensors PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+
 add_test(NAME sim.protection_schemes
          COMMAND firmdb-sim --variant protection_schemes --seeds 1..30 --jobs 2)
 set_tests_properties(sim.protection_schemes PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -1,0 +1,1 @@
+firmdb_add_library(shedding firmdb_workload)

@@ -1,0 +1,49 @@
+# Writers that read live sensors
+
+## Problem
+
+A writer commits at its largest proposal, about 1.5 round trips after its snapshot, and validates its reads there. Samples take no locks, so
+"read 60 feeder loads, then open the cheapest breakers" never committed at 60 Hz. With 60 unsynchronized meters at 1 Hz, it did in 1 to 4 of 12 firings.
+The readings must be those of the commit timestamp, so that timestamp has to be fixed before the last read.
+
+R is the longest round trip, and W that to the witness. A validated writer takes 3R + W.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| Option | Time | Verdict |
+|---|---|---|
+| Delay samples behind a lock | 3R + W | Tried earlier, and [it lost trips](bugs/rules_fast_sensor_starves_writer.md) |
+| Commit at the snapshot, with read timestamps | 2R + W | Every read pays for them, and a breaker that is read at 60 Hz always has a later one |
+| Hold the first attempt's intents, and run again at their timestamp | 4R + W, and 2R whenever the new readings select another row | With noisy loads that is most runs. It also needs held blocks in the decider and in recovery, and other guards have relied on the held operation |
+| Lock from the first read on | 2R + W | A program that seldom writes would block all readers in each run |
+| Lock, and then read at the latest grant | 4R + W | The same as the next, with one more round |
+| **Lock at a future timestamp, and read there in the same round** | 3R + W | Chosen |
+
+A timestamp lock is an ordinary exclusive lock that also stops snapshot reads above it. It can cover rows that the first run did not write,
+which an intent cannot. It has no log record, and the decider only gives the attempt its own block: an attempt whose reads are all at its
+commit timestamp already needed no validation.
+
+## Details that the design needed
+
+- **Ties.** A snapshot follows all writers of its timestamp, but a writer precedes those with a higher id. A read that finds a write at exactly
+  its timestamp therefore restarts the attempt. Home adds half a microsecond, which no site assigns.
+- **Earlier intents.** One that is undecided at the grant may commit above it, and a guard leaves no version to detect that by. So the grant waits for all of them.
+- **The site delays the read.** Serving a future snapshot at once would advance its clock by up to R/2, and weaken real-time order between clients.
+- **A guard that fails in the vote is a read**, so the vote checks the locks first.
+
+## When to lock
+
+Locks serialize the writers of a row, while intents do not. 300 writers of one row under a 5 Hz sensor all commit by validation, some after a
+restart, so locking after every failure would be a regression. The ages of the readings are a poor guide, because a rule's own sample is always new.
+Sites therefore report each sensor's last interval, only to programs that can write. The thresholds of 0.5 and 0.125 expected samples were not tuned:
+they keep that hot row on intents, and let 60 meters at 1 Hz lock without a failed validation.
+
+## Checks
+
+- Spin: four searches of `intents.pml`, with 11 mutations. Two mutations at first found no counterexample, because the reader outranked the holder and
+  the other writer shared its row. They have a search of their own.
+- The simulator's variant `live_sensors` detects each of six mutations within seven seeds.
+- The first version had a field in `Prepare`. That one byte moved `SessionsThatShareTheLinkDoNotProlongItsQueue` over its limit, as it is on 3 of 16 cluster seeds.
+  A separate message leaves the storm's prepares unchanged, but that test's margin remains thin.

@@ -1,0 +1,39 @@
+// Grants timestamp locks: docs/commit-protocol.md. A large request takes several tasks.
+#pragma once
+
+#include "participant/active_requests.h"
+#include "participant/conflict_manager.h"
+#include "participant/fence_enforcer.h"
+#include "site/leader_context.h"
+
+namespace firmdb::participant {
+
+class TimestampLocker {
+ public:
+  /// The references must outlive the locker.
+  TimestampLocker(site::LeaderContext& context, ConflictManager& conflicts, FenceEnforcer& fences)
+      : context_(context), conflicts_(conflicts), fences_(fences) {}
+
+  void handle_request(site::LockTimestamp request);
+
+ private:
+  struct PendingRequest {
+    /// Its `ranges` are the rows that remain, and its `tables` those that are locked as a whole.
+    site::LockTimestamp request;
+    ConflictManager::WaitHandle waiter;
+  };
+
+  void select_small_tables(site::LockTimestamp& request) const;
+  void serve_request(const std::shared_ptr<PendingRequest>& pending);
+  /// Locks `range`, and removes from it the leading rows without an undecided intent. Returns true
+  /// if those are all of them.
+  bool lock_range(const AttemptHeader& header, program::KeyRange& range, std::size_t& cost,
+                  Blockers& blockers);
+
+  site::LeaderContext& context_;
+  ConflictManager& conflicts_;
+  FenceEnforcer& fences_;
+  ActiveRequests<AttemptId, PendingRequest> active_requests_;
+};
+
+}  // namespace firmdb::participant
