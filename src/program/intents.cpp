@@ -109,7 +109,8 @@ Datum to_operand(Execution& execution, const RowHandle& row, ColumnIndex column,
 
 /// Evaluates the SET clause to `assignments`, and applies it to `updated.cells`.
 bool evaluate_assignments(Execution& execution, const Query& query, RowHandle& row,
-                          const UpdatedCells& updated, std::vector<Assignment>& assignments) {
+                          const UpdatedCells& updated, std::vector<Assignment>& assignments,
+                          bool& has_unknown_operand) {
   const std::vector<Column>& columns = row.table->columns;
   assignments.reserve(query.updates.size());
   for (const ColumnUpdate& update : query.updates) {
@@ -123,8 +124,9 @@ bool evaluate_assignments(Execution& execution, const Query& query, RowHandle& r
     const Datum operand = to_operand(execution, row, update.column, value, kind);
     const Column& column = columns[update.column];
     const bool is_set = kind == AssignmentKind::kSet;
+    has_unknown_operand = operand.is_unknown();
     // A large value needs the rest of the row to check kMaxRowBytes.
-    if (operand.is_unknown() || (operand.is_null() && (column.is_not_null || !is_set)) ||
+    if (has_unknown_operand || (operand.is_null() && (column.is_not_null || !is_set)) ||
         operand.text_bytes * columns.size() > kMaxRowBytes) {
       return false;
     }
@@ -259,7 +261,8 @@ bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
       old_columns != 0 ? make_speculative_cells(execution, row, cells, old_columns) : nullptr};
   std::vector<Assignment> assignments;
   const bool is_intent = guard_selection(execution, query, cells, found) &&
-                         evaluate_assignments(execution, query, row, updated, assignments) &&
+                         evaluate_assignments(execution, query, row, updated, assignments,
+                                              update.has_unknown_operand) &&
                          guard_constraints(execution, query, cells);
   const bool has_outputs = is_intent && !query.outputs.empty();
   Datum* const outputs = has_outputs ? evaluate_returning(execution, query, row, cells) : nullptr;

@@ -18,7 +18,31 @@ ByteView LookupReader::Window::get_end() const {
   return rows->next_key.empty() ? request.range.end : rows->next_key;
 }
 
+LookupReader::Window* LookupReader::find_sensor_range(const ReadRequest& request) {
+  for (const auto& [range, rows] :
+       execution_.store->get_sensor_ranges().subspan(sensor_ranges_.size())) {
+    sensor_ranges_.push_back({range, rows});
+  }
+  const auto is_latest_sample = [](const SampleFilter& filter) {
+    return std::holds_alternative<std::monostate>(filter) ||
+           std::holds_alternative<UnexpiredSamples>(filter);
+  };
+  const auto found = std::ranges::find_if(sensor_ranges_, [&](const Window& window) {
+    const ReadRequest& range = window.request;
+    return range.get_shard() == request.get_shard() && request.range.is_point() &&
+           range.range.contains(request.range.begin) && range.is_optional == request.is_optional &&
+           !request.is_for_update && is_latest_sample(request.sample_filter) &&
+           (std::holds_alternative<std::monostate>(range.sample_filter) ||
+            range.sample_filter == request.sample_filter);
+  });
+  return found != sensor_ranges_.end() ? &*found : nullptr;
+}
+
 std::optional<StoredRows> LookupReader::read_rows(const Table& table, const ReadRequest& request) {
+  if (Window* const range = find_sensor_range(request)) {
+    // This saves the round trip that would follow the enclosing query's.
+    return find_rows(table, *range, request);
+  }
   const bool can_read_ahead = !requests_.try_add_request(request) && !request.is_for_update &&
                               !request.is_optional && table.kind != TableKind::kSystem;
   Window* const window = can_read_ahead ? find_or_add_window(table, request) : nullptr;

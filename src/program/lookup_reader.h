@@ -39,6 +39,8 @@ class LookupReader {
   /// By their first key.
   using Windows = std::map<Key, Window, std::less<>>;
 
+  /// Returns one of RowStore::get_sensor_ranges() that answers `request`, or nullptr.
+  Window* find_sensor_range(const ReadRequest& request);
   /// Returns a window that covers `request` or has not arrived, or else nullptr.
   Window* find_or_add_window(const Table& table, const ReadRequest& request);
   StoredRows find_rows(const Table& table, Window& window, const ReadRequest& request);
@@ -46,6 +48,8 @@ class LookupReader {
   Execution& execution_;
   /// The reads that are requested one by one.
   RequestCounter requests_{kMaxReadRequests / 4, SIZE_MAX};
+  /// For the leading RowStore::get_sensor_ranges().
+  std::vector<Window> sensor_ranges_;
   /// By table, shard and kind of SampleFilter.
   absl::node_hash_map<std::tuple<TableId, ShardId, std::size_t>, Windows> windows_;
 };

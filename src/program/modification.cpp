@@ -172,7 +172,10 @@ class Modification {
       LazyUpdate update;
       if (!is_lazy ||
           !try_update_lazily(execution_, query_, get_handle(read.request), result_, update)) {
-        is_known = modify_ranges({&read, 1}) && is_known;
+        // The run that has the readings needs no lock for an intent.
+        const bool is_deferred =
+            update.has_unknown_operand && execution_.store->awaits_only_readings();
+        is_known = !is_deferred && modify_ranges({&read, 1}) && is_known;
       } else if (!update.rules.empty()) {
         events_.emplace_back(std::move(update));
       }

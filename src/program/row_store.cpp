@@ -17,6 +17,8 @@ namespace firmdb::program {
 namespace {
 
 constexpr std::size_t kLinearHandleCount = 8;
+/// Each lookup searches them linearly.
+constexpr std::size_t kMaxSensorRangeCount = 32;
 
 void insert_table(absl::InlinedVector<const Table*, 4>& tables, const Table* table) {
   if (!absl::c_linear_search(tables, table)) {
@@ -105,11 +107,18 @@ void RowStore::reset_subqueries() {
 }
 
 std::optional<StoredRows> RowStore::fetch_rows(const Table& table, const ReadRequest& request) {
-  if (lookups_ && (lookups_->outer_values != nullptr || lookups_->joined_row != nullptr))
-      [[unlikely]] {
-    return lookups_->reader.read_rows(table, request);
+  const bool is_lookup =
+      lookups_ && (lookups_->outer_values != nullptr || lookups_->joined_row != nullptr);
+  std::optional<StoredRows> rows =
+      is_lookup ? lookups_->reader.read_rows(table, request) : request_rows(request);
+  if (table.kind != TableKind::kReading) {
+    has_pending_rows_ = has_pending_rows_ || !rows;
+  } else if (!request.range.is_point() && rows && !is_lookup && rows->next_key.empty() &&
+             request.row_limit == 0 && request.page_columns == 0 &&
+             sensor_ranges_.size() < kMaxSensorRangeCount) {
+    sensor_ranges_.emplace_back(request, *rows);
   }
-  return request_rows(request);
+  return rows;
 }
 
 [[gnu::cold, gnu::noinline]] void RowStore::report_request_limit() {

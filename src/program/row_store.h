@@ -89,6 +89,13 @@ class RowStore {
 
   void mark_pending() { has_pending_reads_ = true; }
   [[nodiscard]] bool has_pending_reads() const { return has_pending_reads_; }
+  [[nodiscard]] bool awaits_only_readings() const {
+    return has_pending_reads_ && !has_pending_rows_;
+  }
+
+  using CompleteRange = std::pair<ReadRequest, StoredRows>;
+  /// The first key ranges of reading tables that the run has read in full, outside of lookups.
+  [[nodiscard]] std::span<const CompleteRange> get_sensor_ranges() const { return sensor_ranges_; }
 
  private:
   [[nodiscard]] RowHandle* find_handle(SiteId site, ByteView key) const;
@@ -123,7 +130,10 @@ class RowStore {
   absl::InlinedVector<const Table*, 4> unknown_tables_;
   std::size_t written_bytes_ = 0;
   RequestCounter requests_{kMaxReadRequests, kMaxReadRequestBytes};
+  absl::InlinedVector<CompleteRange, 3> sensor_ranges_;
   bool has_pending_reads_ = false;
+  /// One of them is of another kind of table than a reading table.
+  bool has_pending_rows_ = false;
   std::shared_ptr<Lookups> lookups_;
 };
 

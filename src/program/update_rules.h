@@ -15,6 +15,8 @@ struct LazyUpdate {
   std::vector<const Rule*> rules;
   /// Of the table, without its key.
   ColumnMask columns = 0;
+  /// It is no intent yet, because an operand depends on rows that have not arrived.
+  bool has_unknown_operand = false;
 };
 
 /// Returns the rules that an update of `row` may fire, and the key columns of LazyUpdate::cells.

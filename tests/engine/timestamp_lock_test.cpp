@@ -15,7 +15,7 @@ class TimestampLockTest : public EngineTest {
       DECLARE flow_mw bigint;
       BEGIN
         SELECT mw INTO flow_mw FROM flow WHERE site = p_site AND line = 0;
-        IF flow_mw > 0 THEN UPDATE feeder SET load_kw = flow_mw WHERE site = 3 AND id = 0; END IF;
+        UPDATE feeder SET load_kw = flow_mw WHERE site = 3 AND id = 0;
       END $$;)");
   }
 
@@ -185,6 +185,33 @@ TEST_F(TimestampLockTest, LocksARangeOfSeveralSteps) {
   ASSERT_THAT(decision, is_committed());
   EXPECT_EQ(query_rows(0, "SELECT sum(load_kw) FROM feeder WHERE site = 3"),
             std::vector<Row>{{1004 * samples.at(decision.readings.at(0).sampled_at)}});
+}
+
+TEST_F(TimestampLockTest, JoinUsesTheReadingsOfAnEarlierRange) {
+  define(R"(
+    CREATE PROCEDURE weigh_flows(p_max_line integer, OUT total float8) LANGUAGE plpgsql AS $$
+    BEGIN
+      SELECT sum(mw) INTO total FROM flow WHERE site = 3 AND line <= p_max_line;
+      SELECT total + sum(mw * load_kw) INTO total
+      FROM feeder JOIN flow ON flow.site = feeder.site AND line = id WHERE feeder.site = 3;
+    END $$;)");
+  const auto call_procedure = [&](int max_line) {
+    const Submission call = submit_call(0, "weigh_flows", {max_line, Null{}}, {100ms});
+    wait_for_answer(call);
+    return call;
+  };
+  for (int line = 0; line < 3; ++line) {
+    publish_flow(3, line, line + 1);
+  }
+  EXPECT_THAT(wait_for_answer(call_procedure(9)), is_aborted(Reason::kStaleReading));
+  publish_flow(3, 3, 4);
+  const Submission covered = call_procedure(9);
+  EXPECT_EQ(wait_for_answer(covered).result.rows, std::vector<Row>{{1010.0}});
+  EXPECT_EQ(wait_for_answer(covered).readings.size(), 4);
+  EXPECT_LT(covered.get_latency(), 2 * kRoundTrip);
+  const Submission partial = call_procedure(1);
+  EXPECT_EQ(wait_for_answer(partial).result.rows, std::vector<Row>{{1003.0}});
+  EXPECT_GT(partial.get_latency(), 2 * kRoundTrip);
 }
 
 TEST_F(TimestampLockTest, ExplainNamesTheLocks) {
