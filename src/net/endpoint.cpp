@@ -33,6 +33,9 @@ constexpr double kMinSampledShortage = 0.02;
 
 constexpr Duration kMaxMaintenanceInterval = std::chrono::seconds(1);
 constexpr Duration kMaintenanceBatchInterval = std::chrono::milliseconds(10);
+/// The kernel looks for an idle CPU when a thread wakes. Without this sleep, a saturated leader can
+/// share one with another for 200 ms: journal/cpu-placement.md.
+constexpr Duration kMigrationSleep = std::chrono::microseconds(30);
 constexpr unsigned long kTimerSlackNs = 10'000;
 /// A tenth of the normal CPU share. With SCHED_IDLE, a saturated node would never load a catalog.
 constexpr int kLowPriorityNiceIncrement = 10;
@@ -66,8 +69,8 @@ class Endpoint::Loop {
 
   void sample_cpus(MonotonicTime now) {
     pacer.add_sample(read_cpu_wait_time(), now);
-    if (is_paced && pacer.get_cpu_shortage() > kMinSampledShortage &&
-        saturation.is_sample_due(now)) {
+    if (is_paced && !context.options.shares_cpus &&
+        pacer.get_cpu_shortage() > kMinSampledShortage && saturation.is_sample_due(now)) {
       std::ifstream statistics("/proc/stat");
       saturation.add_sample(statistics, list_allowed_cpus(), now);
     }
@@ -195,6 +198,9 @@ void Endpoint::run(Actor& actor) {
         (deadline <= paced_start || context.counters.datagrams_received > received_count + 1)) {
       loop_->transport.flush_peers(paced_start - IterationPacer::kMinInterval);
       start = wait_until(paced_start, {});
+    } else if (loop_->is_paced && context.options.shares_cpus &&
+               deadline <= now + kMigrationSleep && get_cpu_shortage() > 0) {
+      start = wait_until(read_monotonic_clock() + kMigrationSleep, {});
     } else {
       start = wait_until(deadline, context.socket.get_descriptors());
     }
@@ -274,8 +280,8 @@ std::optional<SessionVersion> Endpoint::get_session_version(PeerId peer) const {
 }
 
 double Endpoint::get_cpu_shortage() const {
-  if (loop_->context.options.shares_cpus && loop_->pacer.has_recent_wait()) {
-    return 1;
+  if (loop_->context.options.shares_cpus) {
+    return loop_->pacer.get_shared_cpu_shortage();
   }
   return loop_->is_paced ? loop_->pacer.get_cpu_shortage() * loop_->saturation.get_ratio() : 0;
 }

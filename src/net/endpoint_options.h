@@ -70,7 +70,7 @@ struct EndpointOptions {
   /// If set, delays and drops the datagrams that this endpoint receives.
   std::shared_ptr<LinkEmulation> emulation;
   TransportOptions transport;
-  /// Other nodes compete for the loop's CPUs, so one long wait for a CPU shows a full shortage.
+  /// Other nodes compete for the loop's CPUs, so its waits show a shortage even if some are idle.
   bool shares_cpus = false;
 };
 

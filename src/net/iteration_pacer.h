@@ -25,9 +25,11 @@ class IterationPacer {
     return ratio * ratio;
   }
 
-  /// Whether one of the latest samples had a long wait. A burst shows here 100 ms sooner than in
-  /// get_cpu_shortage(), but so does a single stall.
-  [[nodiscard]] bool has_recent_wait() const { return sampled_at_ < long_wait_expires_at_; }
+  /// The shortage of a thread that shares its CPUs with other nodes, where some waiting is normal.
+  /// A burst shows here 100 ms sooner than in get_cpu_shortage(), but so does a single stall.
+  [[nodiscard]] double get_shared_cpu_shortage() const {
+    return std::clamp((peak_share_ / kNormalSharedWaitShare) - 1, 0.0, 1.0);
+  }
 
   [[nodiscard]] bool is_sample_due(MonotonicTime now) const {
     return now >= sampled_at_ + kSampleInterval;
@@ -37,27 +39,31 @@ class IterationPacer {
   void add_sample(Duration total_wait_time, MonotonicTime now) {
     const Duration wait = (total_wait_time - std::exchange(total_wait_time_, total_wait_time)) *
                           kSampleInterval.count() / (now - std::exchange(sampled_at_, now)).count();
-    if (wait > kSampleInterval / 6) {
-      long_wait_expires_at_ = now + kLongWaitHoldTime;
-    }
+    const double share = std::clamp(1.0 * wait / kSampleInterval, 0.0, 1.0);
     mean_wait_ += (std::max(wait, Duration()) - mean_wait_) / 8;
-    wait_share_ += (std::clamp(1.0 * wait / kSampleInterval, 0.0, 1.0) - wait_share_) / 32;
+    wait_share_ += (share - wait_share_) / 32;
+    peak_share_ = std::max({1.0 * std::min(mean_wait_, kSampleInterval) / kSampleInterval,
+                            kSampleWeight * share, kPeakDecay * peak_share_});
   }
 
  private:
   static constexpr double kFullShortageWaitShare = 0.125;
   static constexpr Duration kMaxInterval = std::chrono::microseconds(2000);
   static constexpr Duration kSampleInterval = std::chrono::milliseconds(8);
-  /// By then a lasting shortage has raised the mean.
-  static constexpr Duration kLongWaitHoldTime = std::chrono::milliseconds(200);
+  /// Twice this is a full shortage: journal/cpu-placement.md.
+  static constexpr double kNormalSharedWaitShare = 0.1;
+  /// One sample that is half spent waiting shows a full shortage.
+  static constexpr double kSampleWeight = 0.4;
+  /// The peak halves in 130 ms.
+  static constexpr double kPeakDecay = 23.0 / 24;
 
   MonotonicTime sampled_at_;
-  MonotonicTime long_wait_expires_at_;
   Duration total_wait_time_{};
   /// In each kSampleInterval.
   Duration mean_wait_{};
   /// A mean over about 250 ms, so that one stall barely moves it.
   double wait_share_ = 0;
+  double peak_share_ = 0;
 };
 
 }  // namespace firmdb::net

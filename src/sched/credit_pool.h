@@ -62,6 +62,9 @@ class CreditPool {
   std::size_t top_limit_ = UINT16_MAX;
   std::size_t lower_limit_ = UINT16_MAX;
   std::chrono::nanoseconds credit_time_{};
+  /// The decaying peak of Load::cpu_shortage.
+  double shortage_ = 0;
+  MonotonicTime updated_at_;
   std::uint32_t epoch_ = 0;
   MonotonicTime epoch_end_;
   /// The sum of `epoch_counts_`.

@@ -27,16 +27,31 @@ TEST(IterationPacerTest, IntervalFollowsTheShareOfTimeSpentWaitingForACpu) {
   EXPECT_EQ(measure_interval(0), 400);
 }
 
-TEST(IterationPacerTest, ReportsABurstsFirstLongWait) {
+TEST(IterationPacerTest, ReportsABurstsFirstLongWaitOnSharedCpus) {
   IterationPacer pacer;
   pacer.add_sample(0ms, MonotonicTime(1s));
   pacer.add_sample(1ms, MonotonicTime(1008ms));
-  EXPECT_FALSE(pacer.has_recent_wait());
-  pacer.add_sample(3ms, MonotonicTime(1016ms));
-  EXPECT_TRUE(pacer.has_recent_wait());
-  EXPECT_LT(pacer.get_cpu_shortage(), 0.01);
-  pacer.add_sample(3ms, MonotonicTime(1216ms));
-  EXPECT_FALSE(pacer.has_recent_wait());
+  EXPECT_EQ(pacer.get_shared_cpu_shortage(), 0);
+  pacer.add_sample(5ms, MonotonicTime(1016ms));
+  EXPECT_EQ(pacer.get_shared_cpu_shortage(), 1);
+  EXPECT_LT(pacer.get_cpu_shortage(), 0.03);
+  for (MonotonicTime now(1024ms); now <= MonotonicTime(1216ms); now += 8ms) {
+    pacer.add_sample(5ms, now);
+  }
+  EXPECT_EQ(pacer.get_shared_cpu_shortage(), 0);
+}
+
+TEST(IterationPacerTest, ShortageOnSharedCpusGrowsWithTheWait) {
+  const auto measure_shortage = [](Duration wait_per_sample) {
+    IterationPacer pacer;
+    for (int index = 0; index < 100; ++index) {
+      pacer.add_sample(index * wait_per_sample, MonotonicTime(1s + (index * 8ms)));
+    }
+    return pacer.get_shared_cpu_shortage();
+  };
+  EXPECT_EQ(measure_shortage(700us), 0);
+  EXPECT_NEAR(measure_shortage(1200us), 0.5, 0.02);
+  EXPECT_EQ(measure_shortage(1700us), 1);
 }
 
 }  // namespace

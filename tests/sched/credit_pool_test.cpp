@@ -31,6 +31,21 @@ TEST_F(CreditPoolTest, SlackAddsCreditsOnlyWithoutACpuShortage) {
   EXPECT_EQ(compute_limit(4us, 1, 1), compute_limit(4us, 1));
 }
 
+TEST_F(CreditPoolTest, LimitRecoversFromAShortageQuicklyOnlyWhileItIsUsed) {
+  const std::size_t full_limit = compute_limit(4us, 0);
+  compute_limit(4us, 1);
+  MonotonicTime now(1s);
+  const auto run_without_shortage = [&](std::size_t credit_count) {
+    for (const MonotonicTime end = now + 200ms; now < end;) {
+      pool.update_limits(now += 1ms, {4us, 0, 0});
+      pool.take_credits(0, credit_count);
+    }
+    return pool.get_limit();
+  };
+  EXPECT_LT(run_without_shortage(0), full_limit / 5);
+  EXPECT_GT(run_without_shortage(full_limit / 32), full_limit * 9 / 10);
+}
+
 TEST_F(CreditPoolTest, TopClassKeepsItsCreditsInACpuShortage) {
   const std::size_t limit = compute_limit(4us, 0);
   compute_limit(4us, 1);
