@@ -16,6 +16,16 @@ void check_reason(Findings& findings, TransactionId id, const Decision& decision
                   "answer.reason", "{} is valid, but ended with {}", id, decision);
 }
 
+void check_result_awaited(const Audit& audit, TransactionId id, const Decision& decision,
+                          WallTime reported_at, WallTime deadline) {
+  if (decision.error.reason == Reason::kResultUnavailable &&
+      audit.are_clocks_correct(reported_at)) {
+    audit.findings.expect(reported_at >= deadline - (2 * audit.options.max_clock_offset),
+                          "P2.result_awaited", "{} had no result at {}, before its deadline {}", id,
+                          reported_at, deadline);
+  }
+}
+
 void check_answer(const Audit& audit, const TransactionRecord& record, const Decision& answer) {
   Findings& findings = audit.findings;
   if (answer.status == Status::kOutcomeUnknown) {
@@ -63,14 +73,19 @@ void check_atomicity(const Audit& audit) {
       }
     }
     if (record.streamed != nullptr) {
-      check_reason(findings, id, record.streamed->record.decision);
+      const Outcome& outcome = record.streamed->record;
+      check_reason(findings, id, outcome.decision);
+      check_result_awaited(audit, id, outcome.decision, record.streamed->received_at,
+                           outcome.info.deadline);
     }
     if (id.is_from_client() && record.commit != nullptr) {
       findings.expect(record.client != nullptr && record.client->is_commit_requested,
                       "P1.commit_was_requested", "{} committed without a request", id);
     }
     if (record.client != nullptr && record.client->answer.value) {
-      check_answer(audit, record, *record.client->answer.value);
+      const Completion<Decision>& answer = record.client->answer;
+      check_answer(audit, record, *answer.value);
+      check_result_awaited(audit, id, *answer.value, answer.completed_at, record.client->deadline);
     }
     if (record.client != nullptr && record.client->resolution) {
       check_resolution(audit, record, *record.client->resolution);

@@ -10,19 +10,14 @@ namespace {
 /// `answered_at`.
 WallTime find_ordering_time(const Audit& audit, WallTime answered_at) {
   constexpr Duration kMaxFailoverLead = 100ms;
-  const TimeWindow window{answered_at - kMaxFailoverLead, answered_at};
-  // A healthy leader loses its term with its majority.
-  const auto has_lost_majority = [&](ShardId shard) {
-    return 2 * audit.faults.count_faulty_replicas(shard, window) > audit.options.replica_count;
-  };
   const bool may_follow_failover =
-      std::ranges::any_of(audit.faults.get_shards(), has_lost_majority) ||
-      std::ranges::any_of(audit.faults.list_faults(window), [](const FaultRecord* fault) {
-        // A leader hands over if its clock is wrong, or if it is cut from a
-        // neighbor.
-        return !fault->leader_sites.empty() || fault->name == kClockStepFault ||
-               !fault->cut_pairs.empty();
-      });
+      std::ranges::any_of(audit.faults.list_faults({answered_at - kMaxFailoverLead, answered_at}),
+                          [](const FaultRecord* fault) {
+                            // A leader hands over if its clock is wrong, or if it is cut from a
+                            // neighbor.
+                            return !fault->leader_sites.empty() || fault->has_deposed_leader ||
+                                   fault->name == kClockStepFault || !fault->cut_pairs.empty();
+                          });
   return answered_at + (2 * audit.options.max_clock_offset) +
          (may_follow_failover ? kMaxFailoverLead : Duration{});
 }

@@ -86,6 +86,9 @@ void check_streams(const Audit& audit) {
     const Subscription& reference = audit.history.subscriptions.at(actuator->site);
     audit.findings.expect(!actuator->has_error, "cursor.continuity",
                           "a cursor's subscription failed");
+    audit.findings.expect(actuator->misnumbered_count == 0, "cursor.numbering",
+                          "{} callbacks of a cursor had a wrong sequence number",
+                          actuator->misnumbered_count);
     check_cursor(audit, actuator->outcomes, reference.outcomes);
     check_cursor(audit, actuator->changes, reference.changes);
   }

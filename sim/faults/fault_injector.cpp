@@ -241,6 +241,12 @@ FaultRecord& FaultInjector::log_fault(std::string_view name, const Nodes& nodes,
   if (name != kClockStepFault) {
     for (Node* node : affected_nodes) {
       watch_leadership(*node, now + duration, logged_record);
+      const ShardId shard = node->get_id().get_shard();
+      Node* leader = cluster_.find_leader(node->get_id().site, get_shard_index(shard));
+      if (leader != nullptr && 2 * log_.count_faulty_replicas(shard, {now, now + 1ms}) >
+                                   cluster_.get_options().replica_count) {
+        watch_step_down(*leader, logged_record);
+      }
     }
   }
   return logged_record;
@@ -253,6 +259,15 @@ void FaultInjector::watch_leadership(Node& node, WallTime repair_time, FaultReco
     // A faulty follower can still be elected.
     cluster_.get_scheduler().schedule_after(
         1ms, [=, this, &node, &record] { watch_leadership(node, repair_time, record); });
+  }
+}
+
+void FaultInjector::watch_step_down(Node& leader, FaultRecord& record) {
+  if (!leader.is_running_leader()) {
+    record.has_deposed_leader = true;
+  } else if (cluster_.get_time() + 1ms < record.end) {
+    cluster_.get_scheduler().schedule_after(
+        1ms, [this, &leader, &record] { watch_step_down(leader, record); });
   }
 }
 

@@ -71,6 +71,7 @@ class FaultInjector {
   FaultRecord& inject_node_fault(std::string_view name, const Nodes& nodes, Duration duration,
                                  const NodeAction& inject, const NodeAction& repair);
   void watch_leadership(Node& node, WallTime repair_time, FaultRecord& record);
+  void watch_step_down(Node& leader, FaultRecord& record);
   /// Injects and logs `cut`, which depends only on the hosts' locations.
   void inject_link_cut(std::string_view name, const LinkFault& cut, Duration duration);
   /// Adds to `record` what `cut` separates, whichever replicas lead until `repair_time`.

@@ -22,6 +22,8 @@ struct FaultRecord {
   std::set<std::pair<ShardId, ShardId>> cut_pairs;
   /// The sites of the shards that one of `nodes` led during the fault.
   std::set<SiteId> leader_sites;
+  /// A healthy leader has stepped down while this fault and others took its majority.
+  bool has_deposed_leader = false;
   /// `name`, the repair time and `nodes`, with "*" after each leader.
   std::string description;
   /// For a clock step: when it or its correction moves the clocks forward.

@@ -1,6 +1,7 @@
 #include "sim/workloads/actuator.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace firmdb::sim {
 namespace {
@@ -40,7 +41,18 @@ StreamHandler<Record> Actuator::make_handler(std::vector<CursorHistory<Record>>&
   handler.on_position = [tracker](const StreamPosition& position) {
     tracker->set_position(position);
   };
-  handler.on_record = [this, &shards, cursor, tracker](std::uint64_t sequence, Record&& record) {
+  // The merged stream counts all shards' records. Only the first shard's origin is in that number,
+  // so the difference is 0 with one shard, and otherwise the same in every subscription.
+  const auto check_end_sequence = [this, tracker, cursor](std::uint64_t end_sequence) {
+    const StreamPosition& position = tracker->position;
+    const std::uint64_t offset = std::reduce(position.begin(), position.end()) - end_sequence;
+    if (offset !=
+        sequence_offsets_.try_emplace(cursor, position.size() > 1 ? offset : 0).first->second) {
+      ++history_.misnumbered_count;
+    }
+  };
+  handler.on_record = [=, this, &shards](std::uint64_t sequence, Record&& record) {
+    check_end_sequence(sequence + 1);
     CursorHistory<Record>& history = shards.at(tracker->last_record.shard_index);
     history.records.insert_or_assign(tracker->last_record.sequence, std::move(record));
     history.end_sequence = std::max(history.end_sequence, tracker->last_record.sequence + 1);
@@ -55,7 +67,8 @@ StreamHandler<Record> Actuator::make_handler(std::vector<CursorHistory<Record>>&
       });
     }
   };
-  handler.on_gap = [&shards, tracker](std::uint64_t, std::uint64_t missed_count) {
+  handler.on_gap = [=, &shards](std::uint64_t first_sequence, std::uint64_t missed_count) {
+    check_end_sequence(first_sequence + missed_count);
     CursorHistory<Record>& history = shards.at(tracker->last_record.shard_index);
     const std::uint64_t end_sequence = tracker->last_record.sequence + 1;
     // An acknowledgement from before an outage can arrive after the cursor was opened again.
@@ -65,7 +78,8 @@ StreamHandler<Record> Actuator::make_handler(std::vector<CursorHistory<Record>>&
     history.gaps.emplace_back(end_sequence - missed_count, end_sequence);
     history.end_sequence = std::max(history.end_sequence, end_sequence);
   };
-  handler.on_live = [&shards, tracker](std::uint64_t) {
+  handler.on_live = [=, &shards](std::uint64_t next_sequence) {
+    check_end_sequence(next_sequence);
     while (shards.size() < tracker->position.size()) {
       shards.push_back({tracker->position[shards.size()]});
     }

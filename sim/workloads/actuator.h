@@ -28,6 +28,8 @@ class Actuator {
   Cluster& cluster_;
   ClientProcess& client_;
   ActuatorHistory& history_;
+  /// By cursor: the sum of its position less its next sequence number.
+  std::map<std::string, std::uint64_t> sequence_offsets_;
   StreamId outcome_stream_{};
   StreamId change_stream_{};
 };

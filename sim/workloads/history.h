@@ -155,6 +155,8 @@ struct ActuatorHistory {
   /// By shard index, once the cursors are live.
   std::vector<CursorHistory<Outcome>> outcomes;
   std::vector<CursorHistory<Change>> changes;
+  /// The callbacks whose sequence number contradicted their position.
+  std::size_t misnumbered_count = 0;
   bool has_error = false;
 
   [[nodiscard]] static bool is_followed(const Outcome& /*outcome*/) { return true; }

@@ -106,8 +106,18 @@ TEST_F(ChecksTest, OnlyAFailoverExcusesATimestampAheadOfRealTime) {
   EXPECT_TRUE(lead_real_time(200ms));
   fault.leader_sites.clear();
   fault.nodes = {{0, 1}, {0, 2}};
+  EXPECT_TRUE(lead_real_time(90ms));
+  fault.has_deposed_leader = true;
   EXPECT_FALSE(lead_real_time(90ms));
   EXPECT_TRUE(lead_real_time(200ms));
+}
+
+TEST_F(ChecksTest, DetectsAResultThatIsGivenUpBeforeTheDeadline) {
+  ClientTransaction& transaction = find_commit("set_tags");
+  transaction.answer.value->error.reason = Reason::kResultUnavailable;
+  EXPECT_THAT(list_failed_checks(), Contains("P2.result_awaited"));
+  transaction.answer.completed_at = transaction.deadline;
+  EXPECT_THAT(list_failed_checks(), testing::Not(Contains("P2.result_awaited")));
 }
 
 TEST_F(ChecksTest, DetectsALateAnswer) {
