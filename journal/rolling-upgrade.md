@@ -51,3 +51,5 @@ unreported failures had to go as well. After the archive of format 3, one replic
 | `firmdb-sim --variant upgrade`, seeds 1 to 400 | No violation. 3,284 starts of an old binary on a marked disk were refused. |
 | Digests in 660 seeds of six variants | Over 168,000 comparisons, no mismatch |
 | Four mutations (`sim/mutations/upgrade.toml`) | Each fails within 4 seeds. One omits the boot table from checkpoints, which `replication.equal_digests` finds. |
+| Cost of the digests: `perf` of `firmdb-simbench` on `storm.toml` at half scale, 44,000 samples | 0.11% of the samples, against 62% for the shards: about 15 us for each digest |
+| `upgrade_nodes.py storm.toml --storm-scale 0.2`, 36 processes, on a machine with a load average of 36 | The three passes took 3.6, 4.6 and 6.4 s, and the finalization 0.5 s. 10,080 digests matched. The run is void (send lag 8.2 ms): 99.987% of the top class on time, and one late answer, 20 s after the finalization. |
