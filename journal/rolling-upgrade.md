@@ -53,3 +53,7 @@ unreported failures had to go as well. After the archive of format 3, one replic
 | Four mutations (`sim/mutations/upgrade.toml`) | Each fails within 4 seeds. One omits the boot table from checkpoints, which `replication.equal_digests` finds. |
 | Cost of the digests: `perf` of `firmdb-simbench` on `storm.toml` at half scale, 44,000 samples | 0.11% of the samples, against 62% for the shards: about 15 us for each digest |
 | `upgrade_nodes.py storm.toml --storm-scale 0.2`, 36 processes, on a machine with a load average of 36 | The three passes took 3.6, 4.6 and 6.4 s, and the finalization 0.5 s. 10,080 digests matched. The run is void (send lag 8.2 ms): 99.987% of the top class on time, and one late answer, 20 s after the finalization. |
+| The same at full scale for 60 s on a quiet machine, one run | **Misses the goal of 99.99%:** 99.966% of the top class on time, p99 32.9 ms, 75 late answers and no other violation. The finalization took 0.4 s. |
+
+All misses of the quiet run are in two bursts that hit every site at once: 85 top-class actions at 27.6 s, and 7 at 53.2 s. That suggests the shared disk or CPUs, but the cause is not
+established. Three runs would separate the causes: with `--sites-at-once 4`, from a directory on tmpfs, and the same 60 s storm without restarts.
