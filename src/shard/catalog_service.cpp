@@ -66,8 +66,8 @@ std::vector<std::string> CatalogService::list_deadline_warnings(
     const sql::EncodedChange& change) const {
   const state::ShardList& witnesses = context_.router.get_witnesses();
   const txn::CommitTiming timing = txn::estimate_timing(
-      context_, witnesses.empty() ? Duration() : context_.router.get_round_trip(witnesses.front()),
-      witnesses);
+      txn::measure_decider_delays(context_, witnesses),
+      witnesses.empty() ? Duration() : context_.router.get_round_trip(witnesses.front()));
   const Duration min_deadline =
       timing.vote_time +
       std::max(timing.control_lead,

@@ -319,6 +319,7 @@ MonotonicTime Leader::poll() {
   catalog_service_.update_role_version(catalog_);
   coordinator_.get_admission().update_policy(poll_budget_);
   const MonotonicTime heartbeat_at = send_heartbeats();
+  coordinator_.get_decider().get_delays().invalidate();
   handle_shard_events();
   arming_.poll();
   const MonotonicTime retry_at = retry_deferred_requests();

@@ -47,8 +47,9 @@ MonotonicTime find_overdue_time(const protocol::Request& request,
   }
   const Duration lead = execute->is_read_only
                             ? Duration()
-                            : txn::estimate_failover_lead(txn::estimate_timing(context, {}, {}),
-                                                          {context, context.get_shard()}, true);
+                            : txn::estimate_failover_lead(
+                                  txn::estimate_timing(txn::measure_decider_delays(context, {})),
+                                  {context, context.get_shard()}, true);
   const Instant now = context.node.now;
   const WallTime deadline =
       std::clamp(context.node.get_deadline(execute->id), now.wall, now.wall + (2 * kMaxTimeout));

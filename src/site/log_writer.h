@@ -176,6 +176,7 @@ class LogWriter {
     return applied_count_ + unapplied_entries_.size() + (is_entry_needed_ ? 1 : 0);
   }
 
+  [[nodiscard]] std::uint64_t get_applied_count() const { return applied_count_; }
   [[nodiscard]] bool is_passed(const Barrier& barrier) const {
     return barrier.entry_count <= applied_count_ && barrier.round <= log_.get_confirmed_round();
   }

@@ -5,34 +5,51 @@
 
 namespace firmdb::txn {
 
-CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
-                             const state::ShardList& witnesses, Duration relayed_round_trip) {
-  const Duration log_time = port.log.get_base_latency();
+DeciderDelays measure_decider_delays(const site::LeaderPort& port,
+                                     const state::ShardList& witnesses) {
+  const site::SiteRouter& router = port.router;
   const Duration clock_error = port.node.options.max_clock_error;
+  const Duration present_log_time = port.log.get_latency();
+  const Duration log_time = port.log.get_base_latency();
+  if (witnesses.empty()) {
+    return {clock_error, present_log_time, present_log_time, log_time, log_time};
+  }
+  const ShardId first = witnesses.front();
+  const ShardId second = witnesses.back();
+  const Duration farther = router.get_min_round_trip(second);
+  return {.clock_error = clock_error,
+          .present_log_time = present_log_time,
+          .present_decide_time = router.get_round_trip(second) + (2 * present_log_time),
+          .log_time = log_time,
+          .decide_time = farther + (2 * log_time),
+          .nearer = router.get_min_round_trip(first),
+          .farther = farther,
+          .ballot_round_trip = std::max(router.get_witness_round_trip(first, second),
+                                        router.get_relayed_witness_round_trip()),
+          .relayed_revocation_time = std::max(router.get_relayed_round_trip(first),
+                                              router.get_relayed_round_trip(second)) +
+                                     (2 * log_time),
+          .has_witnesses = true,
+          .can_recover = router.has_heard_recently(first) && router.has_heard_recently(second)};
+}
+
+CommitTiming estimate_timing(const DeciderDelays& deciders, Duration round_trip,
+                             Duration relayed_round_trip) {
+  const auto& [clock_error, present_log_time, present_decide_time, log_time, decide_time, nearer,
+               farther, ballot_round_trip, relayed_revocation_time, has_witnesses, can_recover] =
+      deciders;
   const Duration release_lead = (round_trip / 2) + log_time + clock_error - kAnswerGrace;
   // A participant that a cut link has kept from the outcome asks for it through a relay.
   const Duration inquiry_lead = relayed_round_trip + log_time + clock_error - kAnswerGrace;
-  if (witnesses.empty()) {
+  if (!has_witnesses) {
     const Duration control_lead = log_time + std::max({clock_error, release_lead, inquiry_lead});
     return {round_trip, control_lead - log_time, control_lead, log_time};
   }
-  const Duration nearer = port.router.get_min_round_trip(witnesses.front());
-  const Duration farther = port.router.get_min_round_trip(witnesses.back());
-  const Duration decide_time = farther + (2 * log_time);
   // The first witness waits half of `nearer` for a proposal, runs a ballot with the second, and
   // tells a participant. The path through home bounds that last leg.
-  const Duration ballot_round_trip =
-      std::max(port.router.get_witness_round_trip(witnesses.front(), witnesses.back()),
-               port.router.get_relayed_witness_round_trip());
   const Duration recovery_lead =
       std::max(nearer + ballot_round_trip + (3 * log_time) + release_lead, inquiry_lead);
   const Duration revocation_lead = farther + (2 * log_time) + release_lead;
-  const Duration relayed_revocation_time =
-      std::max(port.router.get_relayed_round_trip(witnesses.front()),
-               port.router.get_relayed_round_trip(witnesses.back())) +
-      (2 * log_time);
-  const bool can_recover = port.router.has_heard_recently(witnesses.front()) &&
-                           port.router.has_heard_recently(witnesses.back());
   // Witnesses that can recover tell the participants, so only home's answer waits for the relay.
   const Duration answer_lead = protocol::kAnswerMargin - kAnswerGrace;
   const Duration relay_lead =
@@ -52,21 +69,12 @@ CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
           true};
 }
 
-Duration add_queueing_delay(const site::LeaderPort& port, const state::ShardList& witnesses,
-                            Duration base_lead, bool is_top_class) {
-  const Duration log_time = port.log.get_latency();
-  Duration decide_time = log_time;
-  Duration queueing_time = log_time - port.log.get_base_latency();
-  if (!witnesses.empty()) {
-    const Duration round_trip = port.router.get_round_trip(witnesses.back());
-    decide_time = round_trip + (2 * log_time);
-    queueing_time =
-        round_trip - port.router.get_min_round_trip(witnesses.back()) + (2 * queueing_time);
-  }
+Duration add_queueing_delay(const DeciderDelays& deciders, Duration base_lead, bool is_top_class) {
   // The queueing has often ended, so the top class tries while its answer would be in time.
   return is_top_class
-             ? std::max(base_lead, decide_time + log_time + protocol::kAnswerMargin - kAnswerGrace)
-             : base_lead + queueing_time;
+             ? std::max(base_lead, deciders.present_decide_time + deciders.present_log_time +
+                                       protocol::kAnswerMargin - kAnswerGrace)
+             : base_lead + deciders.present_decide_time - deciders.decide_time;
 }
 
 std::optional<ShardId> find_handoff_shard(const site::LeaderPort& port,
@@ -87,13 +95,14 @@ Duration estimate_child_lead(const site::LeaderPort& port,
                              const std::vector<program::Trigger>& triggers,
                              const program::WriteSet& writes, Duration decide_time) {
   Duration child_time{};
+  const Duration log_time = triggers.empty() ? Duration() : port.log.get_base_latency();
   for (const program::Trigger& trigger : triggers) {
     const std::optional<ShardId> home = find_handoff_shard(port, trigger, writes);
     // The outcome, a handoff and a contingency each take one log write, and one more is a margin.
     const int write_count = 2 + (home ? 1 : 0) + (trigger.contingency ? 1 : 0);
     const Duration handoff_time =
         home ? port.router.get_min_round_trip(*home) + site::kFailoverGrace : Duration();
-    child_time = std::max(child_time, handoff_time + (write_count * port.log.get_base_latency()));
+    child_time = std::max(child_time, handoff_time + (write_count * log_time));
   }
   return decide_time + child_time - kAnswerGrace + port.node.options.max_clock_error;
 }

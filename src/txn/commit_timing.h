@@ -28,14 +28,35 @@ struct CommitTiming {
   bool has_witnesses = false;
 };
 
+/// The delays of home's log and of its witnesses.
+struct DeciderDelays {
+  Duration clock_error{};
+  /// The present time of a log write, and of a decision.
+  Duration present_log_time{};
+  Duration present_decide_time{};
+  /// The rest are at base delays.
+  Duration log_time{};
+  Duration decide_time{};
+  /// The round trips to the two witnesses, and between them.
+  Duration nearer{};
+  Duration farther{};
+  Duration ballot_round_trip{};
+  Duration relayed_revocation_time{};
+  bool has_witnesses = false;
+  /// Both witnesses have been heard recently.
+  bool can_recover = false;
+};
+
+DeciderDelays measure_decider_delays(const site::LeaderPort& port,
+                                     const state::ShardList& witnesses);
+
 /// `round_trip` is the longest to any participant, and `relayed_round_trip` the longest if its link
 /// is cut.
-CommitTiming estimate_timing(const site::LeaderPort& port, Duration round_trip,
-                             const state::ShardList& witnesses, Duration relayed_round_trip = {});
+CommitTiming estimate_timing(const DeciderDelays& deciders, Duration round_trip = {},
+                             Duration relayed_round_trip = {});
 
 /// Extends `base_lead`, a control lead at base delays, for the present delay of a decision.
-Duration add_queueing_delay(const site::LeaderPort& port, const state::ShardList& witnesses,
-                            Duration base_lead, bool is_top_class);
+Duration add_queueing_delay(const DeciderDelays& deciders, Duration base_lead, bool is_top_class);
 
 /// The child's home, if it learns of the child only from the handoff after its parent's commit.
 std::optional<ShardId> find_handoff_shard(const site::LeaderPort& port,

@@ -5,8 +5,9 @@
 namespace firmdb::txn {
 
 WallTime Coordinator::get_infeasible_deadline() const {
-  const Duration lead = estimate_failover_lead(estimate_timing(context_, {}, {}),
-                                               ShardDelays(context_, context_.get_shard()));
+  DelayCache& delays = decider_.get_delays();
+  const Duration lead = estimate_failover_lead(estimate_timing(delays.get_decider_delays({})),
+                                               delays.get_home_delays());
   return get_time() + std::max(lead, Duration());
 }
 

@@ -9,6 +9,7 @@
 #include "site/leader_port.h"
 #include "state/decided_blocks.h"
 #include "state/stable_map.h"
+#include "txn/delay_cache.h"
 #include "txn/open_block.h"
 
 namespace firmdb::txn {
@@ -43,6 +44,8 @@ class Decider {
 
   /// Takes over the blocks of earlier terms, the most critical first. Call it once, first.
   void inherit_blocks();
+
+  [[nodiscard]] DelayCache& get_delays() const { return delays_; }
 
   AttemptId add_attempt(Transaction& owner, const AttemptPlan& plan,
                         const state::ShardList& witnesses, const program::WriteSet& writes);
@@ -155,6 +158,7 @@ class Decider {
   site::LeaderPort& port_;
   LoggedBlocks& logged_blocks_;
   DeciderListener& listener_;
+  mutable DelayCache delays_{port_};
   /// Until their ForgetRecord is applied.
   absl::btree_map<BlockId, std::unique_ptr<OpenBlock>> blocks_;
   /// By the remainder of its sequence: the latest of `blocks_`, or nullptr. It saves the tree's

@@ -6,20 +6,22 @@
 namespace firmdb::txn {
 
 Duration Decider::estimate_reply_time(const OpenBlock& block) const {
-  return port_.router.get_round_trip(block.header.witnesses.back()) + (2 * port_.log.get_latency());
+  return delays_.get_decider_delays(block.header.witnesses).present_decide_time;
 }
 
 void Decider::plan_revocation(OpenBlock& block, Slot slot) const {
   OpenBlock::SlotState& attempt = block.slots[slot];
-  const Duration reply_time = estimate_reply_time(block);
+  const DeciderDelays& deciders = delays_.get_decider_delays(block.header.witnesses);
+  const Duration reply_time = deciders.present_decide_time;
   const WallTime overdue_at = get_time() + (3 * reply_time / 2);
   Duration round_trip{};
   for (const Participant& participant : block.participants) {
     if ((participant.prepare.slots & state::to_mask(slot)) != 0) {
-      round_trip = std::max(round_trip, port_.router.get_min_round_trip(participant.shard));
+      round_trip =
+          std::max(round_trip, delays_.get_participant_delays(participant.shard).min_round_trip);
     }
   }
-  const CommitTiming timing = estimate_timing(port_, round_trip, block.header.witnesses);
+  const CommitTiming timing = estimate_timing(deciders, round_trip);
   // The promise is logged first, but not while a reply can still be on time.
   const auto find_promise_time = [&](Duration lead) {
     return std::max(attempt.deadline - lead - port_.log.get_latency(), get_time() + reply_time);

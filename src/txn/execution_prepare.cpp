@@ -310,7 +310,8 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   Duration round_trip{};
   Duration min_round_trip{};
   Duration relayed_round_trip{};
-  ShardDelays delays(context_, context_.get_shard());
+  DelayCache& cache = decider_.get_delays();
+  ShardDelays delays = cache.get_home_delays();
   for (const program::WriteSet::Part& part : writes_.parts) {
     if (part.shard == context_.get_shard()) {
       continue;
@@ -318,15 +319,16 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
     if (!admission_.check_shard(transaction, part.shard, true)) {
       return false;
     }
-    round_trip = std::max(round_trip, context_.router.get_round_trip(part.shard));
-    min_round_trip = std::max(min_round_trip, context_.router.get_min_round_trip(part.shard));
-    relayed_round_trip =
-        std::max(relayed_round_trip, context_.router.get_relayed_round_trip(part.shard));
-    delays.add_shard(context_, part.shard);
+    const ParticipantDelays& participant = cache.get_participant_delays(part.shard);
+    round_trip = std::max(round_trip, participant.round_trip);
+    min_round_trip = std::max(min_round_trip, participant.min_round_trip);
+    relayed_round_trip = std::max(relayed_round_trip, participant.relayed_round_trip);
+    delays.merge(participant.shards);
   }
   for (const program::Trigger& trigger : effects.triggers) {
     if (trigger.site && !trigger.is_shadow) {
-      delays.add_shard(context_, select_child_shard(context_.node, *trigger.site, writes_.parts));
+      const ShardId home = select_child_shard(context_.node, *trigger.site, writes_.parts);
+      delays.merge(cache.get_participant_delays(home).shards);
     }
   }
   if (transaction.is_declared_read_only()) {
@@ -336,14 +338,14 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
       effects.inline_deadline
           ? std::min(attempt.header.deadline, info.event_time + *effects.inline_deadline)
           : attempt.header.deadline;
-  const CommitTiming timing =
-      estimate_timing(context_, min_round_trip, witnesses, relayed_round_trip);
+  const DeciderDelays& deciders = cache.get_decider_delays(witnesses);
+  const CommitTiming timing = estimate_timing(deciders, min_round_trip, relayed_round_trip);
 
   const bool is_top_class = context_.node.policy.is_top(attempt.header.criticality);
   ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, timing, delays,
                                               info.id.is_from_client());
-  leads.attempt_lead = add_queueing_delay(context_, witnesses, leads.attempt_lead, is_top_class);
-  leads.failover_lead = add_queueing_delay(context_, witnesses, leads.failover_lead, is_top_class);
+  leads.attempt_lead = add_queueing_delay(deciders, leads.attempt_lead, is_top_class);
+  leads.failover_lead = add_queueing_delay(deciders, leads.failover_lead, is_top_class);
   WallTime control_point =
       std::min(deadline - leads.attempt_lead, info.deadline - leads.failover_lead);
   control_point -=
@@ -351,9 +353,8 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   const Duration data_lead = std::max(leads.attempt_lead, leads.failover_lead);
   // A participant whose shard spans sites votes after a round trip to a follower.
   const Duration vote_time =
-      round_trip + (writes_.parts.empty()
-                        ? Duration()
-                        : std::min(delays.replica_round_trip, context_.log.get_base_latency()));
+      round_trip +
+      (writes_.parts.empty() ? Duration() : std::min(delays.replica_round_trip, deciders.log_time));
   const Duration needed_time = vote_time + data_lead;
   const Duration min_deadline =
       get_time() + vote_time + (deadline - control_point) - info.event_time;

@@ -38,8 +38,8 @@ bool has_granted_lock(const ReadSet& reads) {
 }  // namespace
 
 void Execution::set_initial_control_point(Transaction& transaction) {
-  const CommitTiming timing = estimate_timing(context_, {}, {});
-  ShardDelays delays(context_, context_.get_shard());
+  const CommitTiming timing = estimate_timing(decider_.get_delays().get_decider_delays({}));
+  ShardDelays delays = decider_.get_delays().get_home_delays();
   if (transaction.is_declared_read_only()) {
     delays.ignore_failovers();
   }

@@ -18,10 +18,18 @@ struct ShardDelays {
   /// From home's leader to its farthest follower, one way; 0 unless home spans sites.
   Duration successor_delay{};
 
+  ShardDelays() = default;
   /// `home` is the shard of `port`.
   ShardDelays(const site::LeaderPort& port, ShardId home);
   /// Ignores a `shard` that is not in the topology.
   void add_shard(const site::LeaderPort& port, ShardId shard);
+  /// Adds the shards of `other`, which has the same home.
+  void merge(const ShardDelays& other) {
+    replica_round_trip = std::max(replica_round_trip, other.replica_round_trip);
+    failover_time = std::max(failover_time, other.failover_time);
+    reserved_time = std::max(reserved_time, other.reserved_time);
+    write_time = std::max(write_time, other.write_time);
+  }
   /// For a transaction whose client can answer by itself if a leader fails.
   void ignore_failovers() { failover_time = reserved_time = {}; }
   [[nodiscard]] bool spans_sites() const { return replica_round_trip > Duration(); }
