@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -35,11 +36,41 @@ inline char* store_raw(char* output, ByteView bytes) {
   return std::copy(bytes.begin(), bytes.end(), output);
 }
 
+/// The continuation bit of each of a varint's first eight bytes.
+inline constexpr std::uint64_t kVarintFlags = 0x8080'8080'8080'8080U;
+
+/// Like store_varint(), but it may overwrite kMaxVarintBytes, and has no branch on a typical size.
+inline char* store_padded_varint(char* output, std::uint64_t value) {
+  std::uint64_t word = (value & 0x0FFF'FFFFU) | ((value & 0x00FF'FFFF'F000'0000U) << 4U);
+  word = (word & 0x0000'3FFF'0000'3FFFU) | ((word & 0x0FFF'C000'0FFF'C000U) << 2U);
+  word += word & 0x3F80'3F80'3F80'3F80U;
+  if (value >> 56U != 0) {
+    return store_varint(store_fixed64(output, word | kVarintFlags), value >> 56U);
+  }
+  const unsigned last_index = (std::bit_width(word | 1U) - 1) / 8;
+  store_fixed64(output, word | (kVarintFlags & ((std::uint64_t{1} << (8 * last_index)) - 1)));
+  return output + last_index + 1;
+}
+
 /// Append-only buffer. clear() keeps the allocation, so a reused writer does not allocate.
 class ByteWriter {
  public:
-  void write_varint(std::uint64_t value) {
-    set_end(store_varint(reserve_tail(kMaxVarintBytes), value));
+  ByteWriter() = default;
+  ByteWriter(const ByteWriter& other) { write_raw(other.get_view()); }
+  ByteWriter(ByteWriter&& other) noexcept { swap(other); }
+  ByteWriter& operator=(ByteWriter other) noexcept {
+    swap(other);
+    return *this;
+  }
+  ~ByteWriter() = default;
+
+  [[gnu::always_inline]] void write_varint(std::uint64_t value) {
+    if (char* const output = cursor_; value < 0x80U && output != limit_) [[likely]] {
+      cursor_ = output + 1;
+      *output = static_cast<char>(value);
+    } else {
+      write_long_varint(value);
+    }
   }
   void write_fixed64(std::uint64_t value) {
     set_end(store_fixed64(reserve_tail(sizeof value), value));
@@ -49,30 +80,47 @@ class ByteWriter {
 
   /// Returns the end, after which `byte_count` bytes may be stored. set_end() appends them.
   [[gnu::always_inline]] char* reserve_tail(std::size_t byte_count) {
-    if (buffer_.size() - size_ < byte_count) [[unlikely]] {
+    if (static_cast<std::size_t>(limit_ - cursor_) < byte_count) [[unlikely]] {
       grow_buffer(byte_count);
     }
-    return buffer_.data() + size_;
+    return cursor_;
   }
-  void set_end(const char* end) { size_ = static_cast<std::size_t>(end - buffer_.data()); }
+  void set_end(char* end) { cursor_ = end; }
 
   /// Valid until the next write.
-  [[nodiscard]] ByteView get_view() const { return {buffer_.data(), size_}; }
-  [[nodiscard]] std::size_t size() const { return size_; }
-  [[nodiscard]] bool empty() const { return size_ == 0; }
-  void clear() { size_ = 0; }
+  [[nodiscard]] ByteView get_view() const { return {buffer_ ? buffer_.get() : "", size()}; }
+  [[nodiscard]] std::size_t size() const {
+    return static_cast<std::size_t>(cursor_ - buffer_.get());
+  }
+  [[nodiscard]] bool empty() const { return size() == 0; }
+  void clear() { cursor_ = buffer_.get(); }
   /// Requires `size` <= size().
-  void truncate(std::size_t size) { size_ = size; }
+  void truncate(std::size_t size) { cursor_ = buffer_.get() + size; }
 
  private:
   static constexpr std::size_t kMinCapacityBytes = 240;
 
-  [[gnu::noinline]] void grow_buffer(std::size_t byte_count) {
-    buffer_.resize(std::max(kMinCapacityBytes, 2 * (size_ + byte_count)));
+  void swap(ByteWriter& other) noexcept {
+    std::swap(buffer_, other.buffer_);
+    std::swap(cursor_, other.cursor_);
+    std::swap(limit_, other.limit_);
   }
 
-  Bytes buffer_;
-  std::size_t size_ = 0;
+  [[gnu::noinline]] void write_long_varint(std::uint64_t value) {
+    set_end(store_padded_varint(reserve_tail(kMaxVarintBytes), value));
+  }
+
+  [[gnu::noinline]] void grow_buffer(std::size_t byte_count) {
+    const std::size_t capacity = std::max(kMinCapacityBytes, 2 * (size() + byte_count));
+    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
+    cursor_ = store_raw(buffer.get(), get_view());
+    limit_ = buffer.get() + capacity;
+    buffer_ = std::move(buffer);
+  }
+
+  std::unique_ptr<char[]> buffer_;
+  char* cursor_ = nullptr;
+  char* limit_ = nullptr;
 };
 
 /// Cursor over untrusted bytes. After the first failure every read returns zero or an empty view.
@@ -147,11 +195,21 @@ class ByteReader {
 
   [[gnu::noinline]] static LoadedVarint load_long_varint(const char* input, const char* end) {
     std::uint64_t value = 0;
-#pragma GCC unroll 10
-    for (std::size_t index = 0; index < kMaxVarintBytes; ++index) {
-      if (input + index == end) {
-        break;
+    std::size_t index = 0;
+    if (end - input >= 8) [[likely]] {
+      std::memcpy(&value, input, sizeof value);
+      const std::uint64_t stops = ~value & kVarintFlags;
+      value &= (stops ^ (stops - 1)) & ~kVarintFlags;
+      value -= (value & 0x7F00'7F00'7F00'7F00U) >> 1U;
+      value = (value & 0x0000'3FFF'0000'3FFFU) | ((value & 0x3FFF'0000'3FFF'0000U) >> 2U);
+      value = (value & 0x0FFF'FFFFU) | ((value >> 32U) << 28U);
+      if (stops != 0) [[likely]] {
+        return {value, input + (std::countr_zero(stops) / 8) + 1};
       }
+      index = sizeof value;
+    }
+#pragma GCC unroll 1
+    for (; index < kMaxVarintBytes && input + index != end; ++index) {
       const std::uint64_t byte = static_cast<std::uint8_t>(input[index]);
       value |= (byte & 0x7FU) << (7 * index);
       if (byte < 0x80U) {

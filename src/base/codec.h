@@ -143,7 +143,7 @@ void encode_to(ByteWriter& writer, const T& value) {
     }
   } else if constexpr (codec_detail::AnyVariant<T>) {
     writer.write_varint(codec_detail::Alternatives<T>::get_tag(value.index()));
-    std::visit([&](const auto& alternative) { encode_to(writer, alternative); }, value);
+    visit_alternative([&](const auto& alternative) { encode_to(writer, alternative); }, value);
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { encode_to(writer, field); });
   }
@@ -176,8 +176,12 @@ void decode_from(ByteReader& reader, T& value) {
     value = reader.read_sized();
   } else if constexpr (codec_detail::Sequence<T>) {
     const std::uint64_t count = reader.read_varint();
-    value.clear();
-    value.reserve(std::min(count, codec_detail::kMaxReservedElements));
+    if (!value.empty()) {
+      value.clear();
+    }
+    if (count > 1) {
+      value.reserve(std::min(count, codec_detail::kMaxReservedElements));
+    }
     for (std::uint64_t index = 0; index < count && !reader.has_failed(); ++index) {
       decode_from(reader, value.emplace_back());
     }

@@ -21,6 +21,26 @@ TEST(Codec, RoundTripsEveryValueType) {
   EXPECT_EQ(decode_bytes<Row>(encode_bytes(make_row())), make_row());
 }
 
+TEST(Codec, VarintsOfEverySizeMatchTheBytewiseEncoding) {
+  for (unsigned bit = 0; bit < 64; ++bit) {
+    const std::uint64_t power = std::uint64_t{1} << bit;
+    for (const std::uint64_t value : {power - 1, power, power | (0x5A3C'96E1'7B2D'48F7U % power)}) {
+      std::array<char, kMaxVarintBytes> buffer{};
+      const Bytes expected(buffer.data(), store_varint(buffer.data(), value));
+      EXPECT_EQ(encode_bytes(value), expected) << value;
+      // A reader with eight bytes left loads them together.
+      for (const Bytes& suffix : {Bytes(), Bytes(8, '\xFF'), Bytes(8, '\x01')}) {
+        const Bytes input = expected + suffix;
+        ByteReader reader(input);
+        EXPECT_EQ(reader.read_varint(), value);
+        EXPECT_EQ(reader.get_remaining(), suffix) << value;
+      }
+    }
+  }
+  EXPECT_FALSE(decode_bytes<std::uint64_t>(Bytes(9, '\x80')));
+  EXPECT_FALSE(decode_bytes<std::uint64_t>(Bytes(10, '\x80') + '\x01'));
+}
+
 TEST(Codec, RejectsEveryTruncationAndTrailingBytes) {
   const Bytes bytes = encode_bytes(protocol::Request(protocol::Execute{.arguments = make_row()}));
   ASSERT_TRUE(decode_bytes<protocol::Request>(bytes));
