@@ -18,16 +18,17 @@ class DelayedWriteMonitor {
   MonotonicTime poll();
 
  private:
-  void arm_timer(RowIntents& row, MonotonicTime time);
-  void check_row(RowIntents& row);
-  /// MonotonicTime::max() if `blocker` may delay the write of `committed` until its own deadline.
+  void arm_timer(state::RowEntry& row, MonotonicTime time);
+  void check_row(state::RowEntry& row);
+  /// Requires that the write of `committed` outranks `blocker`.
   [[nodiscard]] MonotonicTime find_preemption_time(const PreparedAttempt& blocker,
-                                                   const AttemptHeader& committed) const;
+                                                   const RowIntents::Entry& committed) const;
 
   site::LeaderPort& port_;
   IntentIndex& intents_;
   ConflictManager& conflicts_;
-  sched::TimerQueue<program::Key> timers_;
+  /// A row's memory may have been freed or reused since. RowIntents::check_at tells.
+  sched::TimerQueue<state::RowEntry*> timers_;
 };
 
 }  // namespace firmdb::participant

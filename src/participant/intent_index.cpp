@@ -128,8 +128,13 @@ void IntentIndex::insert_intent(Intent& intent) {
     intent.row->overlay = new RowIntents;
   }
   RowIntents& row = *(intent.row_intents = static_cast<RowIntents*>(intent.row->overlay));
-  const RowIntents::Entry entry{&intent, intent.owner->timestamp,
-                                intent.owner->stage == Stage::kCommitted};
+  const PreparedAttempt& owner = *intent.owner;
+  const RowIntents::Entry entry{&intent,
+                                owner.timestamp,
+                                owner.header.deadline,
+                                owner.header.criticality,
+                                owner.stage == Stage::kCommitted,
+                                intent.operation.kind.has_value()};
   auto* position = row.entries.end();
   while (position != row.entries.begin() && precedes(entry, position[-1])) {
     --position;
@@ -137,7 +142,11 @@ void IntentIndex::insert_intent(Intent& intent) {
   // Invariant: a vote proposes above every commit timestamp that this site has learned.
   FIRMDB_ASSERT(position >= row.entries.begin() + row.scheduled_count);
   version_budget_.add_intent(intent);
-  row.entries.insert(position, entry);
+  if (position == row.entries.end()) [[likely]] {
+    row.entries.push_back(entry);
+  } else {
+    row.entries.insert(position, entry);
+  }
   ++intent.owner->vote->intent_count;
   if (!intent.operation.returned_columns.empty()) {
     ++intent.owner->returning_count;
@@ -197,7 +206,8 @@ void IntentIndex::move_intents(PreparedAttempt& attempt, Timestamp timestamp) {
     RowIntents& row = *intent.row_intents;
     auto* entry = std::ranges::find(row.entries.begin() + row.scheduled_count, row.entries.end(),
                                     &intent, &RowIntents::Entry::intent);
-    *entry = {&intent, timestamp, attempt.stage == Stage::kCommitted};
+    entry->timestamp = timestamp;
+    entry->is_committed = attempt.stage == Stage::kCommitted;
     for (; entry + 1 != row.entries.end() && precedes(entry[1], *entry); ++entry) {
       std::swap(entry[0], entry[1]);
     }
@@ -301,7 +311,7 @@ void IntentIndex::on_writes_applied(std::size_t write_count) {
     if (index < write_count) {
       const ScheduledIntent& scheduled = scheduled_intents_[index];
       prefetch_object(*scheduled.intent);
-      __builtin_prefetch(scheduled.row);
+      prefetch_object(*scheduled.row);
       __builtin_prefetch(static_cast<const void*>(&scheduled.owner->vote));
       __builtin_prefetch(&scheduled.vote->intent_count);
     }

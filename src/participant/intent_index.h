@@ -43,11 +43,6 @@ class IntentIndex {
 
   Map& get_blocks() { return blocks_; }
   VersionBudget& get_version_budget() { return version_budget_; }
-  /// Returns nullptr if the row has no intent.
-  [[nodiscard]] RowIntents* find_row_intents(ByteView key) const {
-    const state::RowEntry* row = rows_.find_row(key);
-    return row != nullptr ? static_cast<RowIntents*>(row->overlay) : nullptr;
-  }
   /// Returns nullptr unless this site has voted yes and has learned no outcome.
   [[nodiscard]] PreparedAttempt* find_undecided(const AttemptId& id) const;
   /// Calls `visit(PreparedAttempt&)`, which must not change the index.

@@ -81,9 +81,12 @@ struct PreparedVote {
 
   /// The earliest of the undecided attempts; WallTime::max() if there is none.
   [[nodiscard]] WallTime find_recovery_time() const {
-    WallTime time = WallTime::max();
-    for (const PreparedAttempt& attempt : attempts) {
-      time = attempt.is_undecided() ? std::min(time, attempt.recovery_time) : time;
+    auto& [slots, time] = cached_recovery_time;
+    if (std::exchange(slots, undecided_slots) != undecided_slots) {
+      time = WallTime::max();
+      for (const PreparedAttempt& attempt : attempts) {
+        time = attempt.is_undecided() ? std::min(time, attempt.recovery_time) : time;
+      }
     }
     return time;
   }
@@ -91,6 +94,8 @@ struct PreparedVote {
   /// The fields of its VoteRecord.
   state::BasicVote<Bytes> logged;
   SlotMask undecided_slots = 0;
+  /// find_recovery_time() for these `undecided_slots`. It saves a cache miss for each attempt.
+  mutable std::pair<SlotMask, WallTime> cached_recovery_time{0, WallTime::max()};
   /// Those whose PreparedAttempt::returning_count is not 0.
   SlotMask returning_slots = 0;
   /// Unset for a vote of an earlier term.

@@ -5,8 +5,9 @@ namespace firmdb::participant {
 PendingWrites list_pending_writes(const state::RowEntry& row, const std::optional<Reader>& reader) {
   PendingWrites writes;
   bool follows_undecided = false;
-  for (const auto& [intent, timestamp, is_committed] : list_intents(row)) {
-    if (reader && timestamp > reader->position.first) {
+  for (const RowIntents::Entry& entry : list_intents(row)) {
+    const Intent* const intent = entry.intent;
+    if (reader && entry.timestamp > reader->position.first) {
       break;
     }
     if (reader && (!intent->operation.kind || !reader->may_follow(*intent->owner))) {
@@ -17,7 +18,7 @@ PendingWrites list_pending_writes(const state::RowEntry& row, const std::optiona
         (get_written_columns(intent->operation) & reader->columns) == 0) {
       continue;
     }
-    follows_undecided = follows_undecided || !is_committed;
+    follows_undecided = follows_undecided || !entry.is_committed;
     if (intent->operation.kind) {
       (follows_undecided ? writes.uncertain : writes.exact).push_back(intent);
     }

@@ -12,7 +12,10 @@ struct RowIntents : state::RowOverlay {
     Intent* intent = nullptr;
     /// Copies of the owner's, which save cache misses.
     Timestamp timestamp{};
+    WallTime deadline;
+    Criticality criticality = 0;
     bool is_committed = false;
+    bool is_write = false;
   };
 
   /// Undecided intents, and committed ones that are not applied, by their earliest position.
@@ -21,6 +24,8 @@ struct RowIntents : state::RowOverlay {
   std::uint32_t scheduled_count = 0;
   /// Its next entry is committed, and waits for space in an ApplyRecord.
   bool is_deferred = false;
+  /// For VersionBudget: the largest of the row and of the payloads since it has had intents.
+  std::size_t max_row_bytes = 0;
   /// When DelayedWriteMonitor examines the row next.
   MonotonicTime check_at = MonotonicTime::max();
   RunningBounds bounds;

@@ -25,13 +25,9 @@ std::size_t get_counted_bytes(const Intent& intent) {
 }  // namespace
 
 void VersionBudget::add_intent(Intent& intent) {
-  const auto& earlier = intent.row_intents->entries;
-  intent.row_bytes = intent.row->row.size();
-  if (!earlier.empty()) {
-    const Intent& previous = *earlier.back().intent;
-    intent.row_bytes =
-        std::max({intent.row_bytes, previous.row_bytes, previous.operation.payload.size()});
-  }
+  std::size_t& max_row_bytes = intent.row_intents->max_row_bytes;
+  intent.row_bytes = std::max(intent.row->row.size(), max_row_bytes);
+  max_row_bytes = std::max(intent.row_bytes, intent.operation.payload.size());
   pending_bytes_ += get_counted_bytes(intent);
 }
 

@@ -14,8 +14,7 @@ class VersionBudget {
   /// `rows` must outlive it.
   explicit VersionBudget(const state::RowStore& rows) : rows_(rows) {}
 
-  /// Counts the version that `intent` will supersede. Requires that `intent.row_intents` is set and
-  /// does not list it yet.
+  /// Counts the version that `intent` will supersede. Requires that `intent.row_intents` is set.
   void add_intent(Intent& intent);
   void remove_intent(const Intent& intent);
   /// Requires that the intents of `attempt` are added.
