@@ -48,6 +48,20 @@ int choose_scale(int exponent, int min_scale) {
   return std::min(std::max(kMinSignificantDigits - exponent, min_scale), kMaxDecimalDigits);
 }
 
+/// Rounds down. A typical `radicand` fits in two words, and needs no long division.
+BigInteger compute_integer_root(const BigInteger& radicand) {
+  using WideInteger = unsigned __int128;
+  constexpr unsigned kMaxWideBits = 120;
+  if (radicand.is_zero() || msb(radicand) >= kMaxWideBits) {
+    return sqrt(radicand);
+  }
+  const auto wide = radicand.convert_to<WideInteger>();
+  auto root = static_cast<std::uint64_t>(std::sqrt(static_cast<double>(wide)));
+  // One step of Newton's method from 52 correct bits gives the root or the next integer.
+  root = static_cast<std::uint64_t>((root + (wide / root)) / 2);
+  return WideInteger{root} * root > wide ? root - 1 : root;
+}
+
 /// `scale` is at least that of `dividend`.
 Decimal divide_to_scale(const Decimal& dividend, const Decimal& divisor, int scale) {
   return {divide_integers(get_coefficient(dividend, scale + divisor.scale), divisor.coefficient,
@@ -150,7 +164,8 @@ Decimal compute_remainder(const Decimal& dividend, const Decimal& divisor) {
 Decimal compute_square_root(const Decimal& value) {
   const int scale = choose_scale((get_weight(value) + 1) * kGroupDigits / 2 - 1, value.scale);
   // One more digit decides the rounding.
-  return rescale_decimal({sqrt(get_coefficient(value, 2 * (scale + 1))), scale + 1}, scale);
+  return rescale_decimal({compute_integer_root(get_coefficient(value, 2 * (scale + 1))), scale + 1},
+                         scale);
 }
 
 std::optional<Decimal> compute_power(const Decimal& base, const Decimal& exponent) {

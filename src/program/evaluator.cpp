@@ -105,6 +105,13 @@ Datum evaluate_coalesce(Execution& execution, const ExpressionList& operands, co
   }
 }
 
+/// Whether evaluate_record_field() would return `value` as it is. Text may mark an absent field.
+bool has_field_type(Datum value, Type type) {
+  return value.is_null() ||
+         (value.kind == get_datum_kind(type) && value.kind != DatumKind::kText &&
+          (value.kind != DatumKind::kInteger || is_in_range(type, value.integer)));
+}
+
 bool are_integers(Datum left, Datum right) {
   return left.kind == DatumKind::kInteger && right.kind == DatumKind::kInteger;
 }
@@ -147,6 +154,14 @@ bool are_integers(Datum left, Datum right) {
 }  // namespace
 
 Datum evaluate_operation(Execution& execution, const Expression& expression, const Datum* row) {
+  if (expression.operation == Operation::kRecordField && expression.index != 0 &&
+      execution.step_count < execution.max_steps && execution.recorder == nullptr) {
+    if (const Datum value = execution.variables[expression.index];
+        has_field_type(value, expression.type) && !execution.error) {
+      ++execution.step_count;
+      return value;
+    }
+  }
   // The most frequent operation is an operator on two integers that are not subexpressions.
   const ExpressionList& operands = expression.operands;
   if (expression.operation > Operation::kIsNull && execution.step_count < execution.max_steps) {

@@ -31,6 +31,7 @@ enum class Operation : std::uint8_t {
   /// The node is a Subquery.
   kSubquery,
   /// Operands: the variable of a field that may be absent or have another type, and its name.
+  /// Expression::index is that of the variable, or 0.
   kRecordField,
 
   kAnd,
