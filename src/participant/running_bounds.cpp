@@ -171,8 +171,8 @@ bool RunningBounds::restart(const Intent& added) {
   has_replacement_ = false;
   max_bytes_ = 1 + bound_row_bytes(added.row->get_latest_row());
   const std::span<const RowIntents::Entry> entries = list_intents(*added.row);
-  for (const auto& [intent, timestamp, is_committed] : entries) {
-    if (intent != &added) {
+  for (const RowIntents::Entry& entry : entries) {
+    if (const Intent* const intent = entry.intent; intent != &added) {
       max_bytes_ += bound_growth(intent->operation);
       has_replacement_ |= intent->operation.kind > WriteKind::kUpdate;
     }

@@ -386,7 +386,8 @@ void FiringOrder::on_firing_ended(const state::Firing& firing) {
     add_overdue_member(firing, family->is_episode_open, family->demand);
   }
   if (!family->members.empty()) {
-    state::RowEpisodes* row = context_.state.episodes.find(sensor->first);
+    state::RowEpisodes* row =
+        firing.episode->rule != 0 ? context_.state.episodes.find(sensor->first) : nullptr;
     const state::Episode* episode =
         row != nullptr ? row->find_episode(firing.episode->rule) : nullptr;
     if (episode != nullptr && episode->progress.has_failure(firing.episode->action_key)) {

@@ -115,6 +115,10 @@ class Leader final : public state::StateObserver {
     handoffs_.on_handoff_discarded(id);
   }
   void on_firing_ended(const state::Firing& firing) override;
+  bool prepare_children(const state::FiringBatch& batch) override {
+    coordinator_.prefetch_children(batch);
+    return true;
+  }
   void prefetch_outcome(const state::Firing& firing) const override {
     coordinator_.prefetch_transaction(firing.id);
     order_.prefetch_family(firing);

@@ -36,7 +36,7 @@ std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, By
   if (!records) {
     return std::nullopt;
   }
-  state::StateObserver follower;
+  state::FollowerObserver follower;
   state.apply_records(*records, follower, apply_other);
   return records->size();
 }

@@ -142,14 +142,15 @@ void MemberCounter::add_abandoned_action(ByteView sensor, const Episode& episode
 }
 
 Episode* MemberCounter::find_episode(ByteView key, std::uint32_t rule) {
-  RowEpisodes* row = state_.episodes.find_for_update(key);
-  if (row == nullptr) {
-    return nullptr;
-  }
-  if (updated_rows_.empty() || updated_rows_.back() != row) {
+  // Siblings usually end in one record.
+  if (updated_rows_.empty() || ByteView(EpisodeMap::get_key(*updated_rows_.back())) != key) {
+    RowEpisodes* row = state_.episodes.find_for_update(key);
+    if (row == nullptr) {
+      return nullptr;
+    }
     updated_rows_.push_back(row);
   }
-  return row->find_episode(rule);
+  return updated_rows_.back()->find_episode(rule);
 }
 
 MemberCounter::Account MemberCounter::find_account(const Firing& firing) {

@@ -49,6 +49,12 @@ void add_children(ApplyContext& context, const Firing* parent, Completion& compl
   };
   for (FiringBatch& batch : completion.batches) {
     limit_data_deadline(batch.lineage);
+    const bool is_counted =
+        batch.episode && (batch.episode->is_counted() || batch.episode->is_handed_over());
+    if (!context.observer.prepare_children(batch) && !is_counted) {
+      context.state.firings.add_batch(std::move(batch));
+      continue;
+    }
     context.state.firings.add_batch(std::move(batch), [&](const Firing& child) {
       count_child(child);
       context.observer.on_firing_logged(child);

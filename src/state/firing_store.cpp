@@ -41,13 +41,18 @@ Firing& FiringStore::find_or_insert(const TransactionId& id) {
   return firing != nullptr ? *firing : unpacked_.insert(id);
 }
 
-void FiringStore::add_batch(FiringBatch batch, absl::FunctionRef<void(const Firing&)> on_added) {
+FiringStore::Batch& FiringStore::insert_batch(FiringBatch batch) {
   FIRMDB_ASSERT(batch.indexes != 0 && batches_.find(batch.id) == nullptr);
   const SlotMask indexes = batch.indexes;
   Batch& stored = batches_.insert(batch.id);
   stored = {indexes, indexes, BatchCursor(std::move(batch))};
   packed_count_ += std::popcount(indexes);
-  for (const Slot index : SlotRange(indexes)) {
+  return stored;
+}
+
+void FiringStore::add_batch(FiringBatch batch, absl::FunctionRef<void(const Firing&)> on_added) {
+  Batch& stored = insert_batch(std::move(batch));
+  for (const Slot index : SlotRange(stored.open_indexes)) {
     on_added(stored.cursor.select_child(index));
   }
 }

@@ -19,6 +19,7 @@ class FiringStore {
   Firing* find_for_update(const TransactionId& id);
   Firing& find_or_insert(const TransactionId& id);
 
+  void add_batch(FiringBatch batch) { insert_batch(std::move(batch)); }
   /// Calls `on_added` for each child, which may look firings up.
   void add_batch(FiringBatch batch, absl::FunctionRef<void(const Firing&)> on_added);
   /// Like find_for_update(), but a packed child stays packed. Such a result must not be changed,
@@ -52,6 +53,7 @@ class FiringStore {
 
   /// Returns nullptr unless `id` is in the `open_indexes` of a batch.
   Batch* find_batch(const TransactionId& id);
+  Batch& insert_batch(FiringBatch batch);
   void unpack_child(Batch& batch, Slot index);
 
   StableMap<TransactionId, Firing> unpacked_;

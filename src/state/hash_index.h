@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/hash/hash.h>
+#include <absl/strings/string_view.h>
 
 #include <array>
 #include <bit>
@@ -21,7 +22,10 @@ struct HashLink {
   std::uint32_t key_hash = 0;
 };
 
-inline std::uint32_t hash_key(ByteView key) { return absl::HashOf(key); }
+// Abseil hashes its own view inline, and a std::string_view through std::hash.
+inline std::uint32_t hash_key(ByteView key) {
+  return absl::HashOf(absl::string_view(key.data(), key.size()));
+}
 inline std::uint32_t hash_key(std::uint32_t key) { return absl::HashOf(key); }
 
 /// Ids with consecutive sequences get adjacent buckets, which share cache lines.
@@ -60,6 +64,9 @@ class HashIndex {
       prefetch_object(*static_cast<const Node*>(link));
     }
   }
+
+  /// Like the stage kNode, for only the node's first cache line.
+  void prefetch_header(std::uint32_t hash) const { __builtin_prefetch(get_bucket(hash)); }
 
   /// Requires that the node's key is absent.
   void insert(Node* node) {

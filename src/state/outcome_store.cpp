@@ -1,6 +1,8 @@
 #include "state/outcome_store.h"
 
 #include "base/codec.h"
+#include "state/outcome_prefix.h"
+#include "state/row_edit.h"
 
 namespace firmdb::state {
 namespace {
@@ -31,6 +33,28 @@ void append_verdict(ByteWriter& writer, const Verdict& verdict) {
     output = store_varint(output, encode_zigzag(offset.count()));
   }
   writer.set_end(store_varint(output, attempt_count));
+}
+
+/// The first fields of an encoded Decision.
+struct DecisionPrefix {
+  Status status{};
+  Reason reason{};
+  ByteView message;
+  std::uint32_t position = 0;
+  Timestamp timestamp{};
+  WallTime decided_at;
+};
+
+/// Reads a Description, and drops the fields that would need an allocation.
+OutcomePrefix read_description(ByteReader& reader) {
+  OutcomePrefix prefix;
+  decode_from(reader, prefix);
+  for (std::uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
+    read_encoded_value(reader);
+  }
+  std::optional<ReadingUse> firing_reading;
+  decode_from(reader, firing_reading);
+  return prefix;
 }
 
 std::size_t get_memory_bytes(const StatusBlock& block) {
@@ -128,18 +152,14 @@ void OutcomeStore::drop_expired(WallTime horizon) {
   }
 }
 
-void OutcomeStore::keep_commit(const Outcome& outcome) {
-  const TransactionId& id = outcome.info.id;
+void OutcomeStore::keep_commit(const TransactionId& id, Criticality criticality,
+                               ByteView decision) {
   // Criticality 0 may fill half of the budget, and the highest all of it.
-  const std::size_t max_bytes = max_commit_bytes_ * (kMaxCriticality + outcome.info.criticality) /
-                                (std::size_t{2} * kMaxCriticality);
-  if (id.get_client_deadline() <= horizon_ || commit_bytes_ + kCommitOverheadBytes > max_bytes) {
-    return;
-  }
-  Bytes decision = encode_bytes(outcome.decision);
+  const std::size_t max_bytes =
+      max_commit_bytes_ * (kMaxCriticality + criticality) / (std::size_t{2} * kMaxCriticality);
   const std::size_t byte_count = kCommitOverheadBytes + decision.size();
-  if (commit_bytes_ + byte_count <= max_bytes &&
-      evicted_commits_.try_emplace({id.get_client_deadline(), id}, std::move(decision)).second) {
+  if (id.get_client_deadline() > horizon_ && commit_bytes_ + byte_count <= max_bytes &&
+      evicted_commits_.try_emplace({id.get_client_deadline(), id}, decision).second) {
     commit_bytes_ += byte_count;
   }
 }
@@ -161,19 +181,23 @@ void OutcomeStore::keep_statuses(const RecordBlock& evicted) {
     if (!id.is_from_client()) {
       continue;
     }
-    const std::optional<Outcome> outcome = decode_bytes<Outcome>(record);
-    if (!outcome) {
+    ByteReader reader(record);
+    const OutcomePrefix info = read_description(reader);
+    const ByteView encoded_decision = reader.get_remaining();
+    DecisionPrefix decision;
+    decode_from(reader, decision);
+    if (reader.has_failed()) {
       newest_evicted_deadline = std::max(newest_evicted_deadline, id.get_client_deadline());
       continue;
     }
-    const Decision& decision = outcome->decision;
-    block.entries.push_back({id, decision.status, decision.error.reason, decision.timestamp});
+    block.entries.reserve(evicted.end_offsets.size());
+    block.entries.push_back({id, decision.status, decision.reason, decision.timestamp});
     if (decision.status == Status::kCommitted) {
-      keep_commit(*outcome);
+      keep_commit(id, info.criticality, encoded_decision);
     }
     // The time of the decision, in the steady time of the id.
     cutoff = id.get_client_deadline() -
-             std::clamp(outcome->info.deadline - decision.decided_at, Duration(), 2 * kMaxTimeout);
+             std::clamp(info.deadline - decision.decided_at, Duration(), 2 * kMaxTimeout);
   }
   if (block.entries.empty()) {
     return;

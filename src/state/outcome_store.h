@@ -103,7 +103,7 @@ struct OutcomeStore {
 
   /// Replaces the contents of `scratch_` by an Outcome.
   void encode_outcome(ByteView description, const Verdict& verdict, ByteView output);
-  void keep_commit(const Outcome& outcome);
+  void keep_commit(const TransactionId& id, Criticality criticality, ByteView decision);
   void keep_statuses(const RecordBlock& evicted);
   /// Keeps the entries whose deadline is after `cutoff`, in a new block.
   void evict_status_block(WallTime cutoff);

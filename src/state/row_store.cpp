@@ -149,8 +149,13 @@ bool RowStore::free_next_dropped_rows() {
 }
 
 void RowStore::set_catalog(const CatalogHead& head) {
-  next_table_id_ = head.next_id;
-  table_ids_ = {head.table_ids.begin(), head.table_ids.end()};
+  dropped_tables_.assign(program::kFirstDefinitionId, false);
+  dropped_tables_.resize(head.next_id, true);
+  for (const program::TableId id : head.table_ids) {
+    if (id < head.next_id) {
+      dropped_tables_[id] = false;
+    }
+  }
   const auto is_dropped = [this](program::TableId id) { return is_table_dropped(id); };
   memory_.remove_tables(is_dropped);
   episode_memory_.remove_tables(is_dropped);
@@ -162,14 +167,6 @@ void RowStore::resize_episodes(ByteView key, std::size_t old_size, std::size_t n
   if (old_size != new_size && !is_table_dropped(key)) {
     episode_memory_.resize_row(key, old_size, new_size);
   }
-}
-
-bool RowStore::is_table_dropped(ByteView key) const {
-  return is_table_dropped(program::get_table_id(key));
-}
-
-bool RowStore::is_table_dropped(program::TableId id) const {
-  return id >= program::kFirstDefinitionId && id < next_table_id_ && !table_ids_.contains(id);
 }
 
 }  // namespace firmdb::state

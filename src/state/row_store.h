@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "state/freed_deletes.h"
 #include "state/records.h"
@@ -92,7 +91,9 @@ class RowStore {
   void finish_restore(Timestamp ceiling);
 
   void set_catalog(const CatalogHead& head);
-  [[nodiscard]] bool is_table_dropped(ByteView key) const;
+  [[nodiscard]] bool is_table_dropped(ByteView key) const {
+    return is_table_dropped(program::get_table_id(key));
+  }
 
   /// The estimated memory of the present rows of the tables that are not dropped.
   [[nodiscard]] std::size_t get_row_bytes() const {
@@ -141,7 +142,9 @@ class RowStore {
   OrderedRows::iterator erase_row(OrderedRows::iterator position);
   bool free_next_dropped_rows();
   void set_latest(RowEntry& row, const Version& version);
-  [[nodiscard]] bool is_table_dropped(program::TableId id) const;
+  [[nodiscard]] bool is_table_dropped(program::TableId id) const {
+    return id < dropped_tables_.size() && dropped_tables_[id];
+  }
   void collect_row(RowEntry& row);
 
   Map rows_;
@@ -159,8 +162,8 @@ class RowStore {
   bool has_collected_previous_row_ = false;
   /// Rows added since the last collection, which keeps pace with them.
   std::size_t new_row_count_ = 0;
-  program::TableId next_table_id_ = program::kFirstDefinitionId;
-  absl::flat_hash_set<program::TableId> table_ids_;
+  /// By id, up to the catalog's next one. It includes the ids of other kinds of definitions.
+  std::vector<bool> dropped_tables_;
 };
 
 }  // namespace firmdb::state

@@ -63,6 +63,9 @@ class StateObserver {
   /// Follows on_slots_chosen() for committed slots whose outcome waits for a ResultRecord.
   virtual void on_results_awaited(const BlockSlots& /*slots*/) {}
   virtual void on_block_forgotten(const BlockId& /*id*/) {}
+  /// Precedes the on_firing_logged() calls for the children of `batch`. Returns false if it needs
+  /// none of them.
+  virtual bool prepare_children(const FiringBatch& /*batch*/) { return true; }
   /// Not called for a rule's firing whose home is this site.
   virtual void on_firing_logged(const Firing& /*firing*/) {}
   virtual void on_firing_expected(const ExpectedFiring& /*firing*/) {}
@@ -75,6 +78,10 @@ class StateObserver {
   virtual void prefetch_outcome(const Firing& /*firing*/) const {}
   virtual void on_outcome_logged(const TransactionId& /*id*/, const Verdict& /*verdict*/,
                                  ByteView /*encoded_decision*/) {}
+};
+
+class FollowerObserver final : public StateObserver {
+  bool prepare_children(const FiringBatch& /*batch*/) override { return false; }
 };
 
 struct ShardState;

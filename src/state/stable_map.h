@@ -31,8 +31,12 @@ class StableMap {
     prefetch_hash(hash_key(key), stage);
   }
 
-  Mapped* find_for_update(const KeyView& key) {
-    Mapped* value = find(key);
+  /// Like the stage kNode, for only the key and the value's first bytes.
+  void prefetch_header(const KeyView& key) const { index_.prefetch_header(hash_key(key)); }
+
+  Mapped* find_for_update(const KeyView& key) { return find_for_update(key, hash_key(key)); }
+  Mapped* find_for_update(const KeyView& key, std::uint32_t hash) {
+    Mapped* value = find(key, hash);
     if (value != nullptr) {
       prepare_update(*value);
     }

@@ -128,31 +128,53 @@ std::size_t VoteStore::apply_writes(const ApplyRecord& record,
                                     absl::FunctionRef<RowEntry*(std::size_t)> find_row) {
   std::size_t write_count = 0;
   AttemptId vote_id;
-  VotedBlock* block = nullptr;
-  LoggedVote* vote = nullptr;
+  std::uint32_t block_hash = 0;
   for (ByteReader reader(record.writes); !reader.is_at_end(); ++write_count) {
     const std::uint64_t tag = reader.read_varint();
-    if ((tag & 1U) != 0) {
+    const bool has_new_vote = (tag & 1U) != 0;
+    if (has_new_vote) {
       decode_from(reader, vote_id);
+      block_hash = hash_key(vote_id.block);
+      blocks_.prefetch_hash(block_hash, PrefetchStage::kBucket);
     }
     // The previous batch may have moved the vote.
-    if ((tag & 1U) != 0 || batch_.empty()) {
-      block = blocks_.find_for_update(vote_id.block);
-      FIRMDB_ASSERT(block != nullptr);
-      vote = std::ranges::find(block->votes, vote_id.slot, [](const LoggedVote& logged) {
-        return get_first_slot(logged.vote.yes_slots);
-      });
-      FIRMDB_ASSERT(vote != block->votes.end());
+    if (has_new_vote || batch_.empty()) {
+      batch_votes_.push_back({vote_id, block_hash});
     }
-    FIRMDB_ASSERT(vote != nullptr && tag >> 1U < vote->operations.size());
-    batch_.push_back({block, vote, &vote->operations[tag >> 1U], find_row(write_count)});
-    __builtin_prefetch(batch_.back().logged);
+    ++batch_votes_.back().write_count;
+    batch_.push_back({.operation_index = tag >> 1U, .row = find_row(write_count)});
     if (batch_.size() == kBatchSize || reader.is_at_end()) {
+      find_batch_votes();
       apply_batch(batch_);
       batch_.clear();
+      batch_votes_.clear();
     }
   }
   return write_count;
+}
+
+// A write that has waited for another one has a vote that no recent record has touched.
+void VoteStore::find_batch_votes() {
+  for (const BatchVote& run : batch_votes_) {
+    blocks_.prefetch_hash(run.block_hash, PrefetchStage::kNode);
+  }
+  std::span<PendingWrite> writes = batch_;
+  for (const auto& [id, block_hash, write_count] : batch_votes_) {
+    VotedBlock* const block = blocks_.find_for_update(id.block, block_hash);
+    FIRMDB_ASSERT(block != nullptr);
+    LoggedVote* const vote = std::ranges::find(block->votes, id.slot, [](const LoggedVote& logged) {
+      return get_first_slot(logged.vote.yes_slots);
+    });
+    FIRMDB_ASSERT(vote != block->votes.end());
+    for (PendingWrite& write : writes.first(write_count)) {
+      FIRMDB_ASSERT(write.operation_index < vote->operations.size());
+      write.block = block;
+      write.vote = vote;
+      write.logged = &vote->operations[write.operation_index];
+      __builtin_prefetch(write.logged);
+    }
+    writes = writes.subspan(write_count);
+  }
 }
 
 void VoteStore::apply_batch(std::span<PendingWrite> writes) {

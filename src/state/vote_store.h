@@ -67,7 +67,14 @@ class VoteStore {
   BlockMap<ReturnedValues>& get_returned_values() { return returned_values_; }
 
  private:
+  /// Of consecutive writes.
+  struct BatchVote {
+    AttemptId id;
+    std::uint32_t block_hash = 0;
+    std::uint32_t write_count = 0;
+  };
   struct PendingWrite {
+    std::uint64_t operation_index = 0;
     VotedBlock* block = nullptr;
     LoggedVote* vote = nullptr;
     LoggedOperation* logged = nullptr;
@@ -77,6 +84,8 @@ class VoteStore {
     std::uint32_t key_hash = 0;
   };
 
+  /// Sets `block`, `vote` and `logged` of each write in `batch_`.
+  void find_batch_votes();
   void apply_batch(std::span<PendingWrite> writes);
   void apply_write(const PendingWrite& write);
   void append_change(const PendingWrite& write, bool is_delete, ByteView row);
@@ -89,6 +98,7 @@ class VoteStore {
   /// Empty between log entries.
   std::vector<RowEntry*> unstamped_hold_offs_;
   std::vector<PendingWrite> batch_;
+  std::vector<BatchVote> batch_votes_;
   ByteWriter scratch_;
   ByteWriter row_scratch_;
 };

@@ -312,6 +312,18 @@ void Coordinator::record_outcome(Transaction& transaction) {
   }
 }
 
+void Coordinator::prefetch_owner(const Transaction& owner, PrefetchStage stage) {
+  if (stage == PrefetchStage::kBucket) {
+    prefetch_object(owner);
+    return;
+  }
+  prefetch_elements(owner.info.arguments);
+  if (owner.client) {
+    prefetch_object(*owner.client);
+    prefetch_transaction(owner.info.id);
+  }
+}
+
 void Coordinator::on_outcome_logged(const TransactionId& id, const state::Verdict& verdict,
                                     ByteView decision) {
   Transaction* transaction = transactions_.find(id);

@@ -84,6 +84,8 @@ class Coordinator final : private DeciderListener {
 
   void resend_to_shard(ShardId shard);
   void on_firing_logged(const state::Firing& firing);
+  /// For on_firing_logged().
+  void prefetch_children(const state::FiringBatch& batch) const;
   void prefetch_transaction(const TransactionId& id) const {
     transactions_.prefetch(id, PrefetchStage::kBucket);
   }
@@ -101,7 +103,7 @@ class Coordinator final : private DeciderListener {
   Transaction* inherit_attempt(const state::AttemptHeader& header) override;
   void on_validation_due(Transaction& owner, Timestamp timestamp,
                          bool are_guards_promised) override;
-  void prefetch_owner(const Transaction& owner) override { prefetch_object(owner); }
+  void prefetch_owner(const Transaction& owner, PrefetchStage stage) override;
   void on_commit_appended(Transaction& owner) override {
     start_children(owner, ParentStep::kCommitAppended);
   }

@@ -97,6 +97,12 @@ void Coordinator::start_contingency(Transaction& primary) {
   }
 }
 
+void Coordinator::prefetch_children(const state::FiringBatch& batch) const {
+  for (const Slot index : state::SlotRange(batch.indexes)) {
+    transactions_.prefetch_header({batch.id.origin, batch.id.sequence + index});
+  }
+}
+
 void Coordinator::on_firing_logged(const state::Firing& firing) {
   Transaction* transaction = transactions_.find(firing.id);
   if (transaction == nullptr) {

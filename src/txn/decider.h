@@ -26,7 +26,7 @@ class DeciderListener {
   virtual void on_validation_due(Transaction& owner, Timestamp timestamp,
                                  bool are_guards_promised) = 0;
   /// The outcome of `owner` is about to be applied.
-  virtual void prefetch_owner(const Transaction& /*owner*/) {}
+  virtual void prefetch_owner(const Transaction& /*owner*/, PrefetchStage /*stage*/) {}
   /// The commit of an attempt with children is appended. Further records share its entry.
   virtual void on_commit_appended(Transaction& owner) = 0;
   /// For a triggered transaction, the record of the abort may only be appended. A time is
@@ -142,6 +142,7 @@ class Decider {
   void drop_slots(OpenBlock& block, SlotMask slots);
   /// Drops unproposed slots, and tells their owners.
   void abort_slots(OpenBlock& block, SlotMask slots);
+  void prefetch_owners(const OpenBlock& block, SlotMask slots, PrefetchStage stage) const;
   void notify_aborts(OpenBlock& block, SlotMask slots);
   /// Near the deadline, sends the participants an outcome that does not depend on home's log.
   void announce_outcome(const OpenBlock& block, SlotMask slots, const state::DeciderState& proof);

@@ -103,6 +103,14 @@ void Decider::learn_outcome(OpenBlock& block, SlotMask slots, state::DeciderStat
   }
 }
 
+void Decider::prefetch_owners(const OpenBlock& block, SlotMask slots, PrefetchStage stage) const {
+  for (const Slot slot : state::SlotRange(slots)) {
+    if (const Transaction* owner = block.slots[slot].owner) {
+      listener_.prefetch_owner(*owner, stage);
+    }
+  }
+}
+
 void Decider::on_slots_chosen(const BlockId& id, SlotMask slots,
                               const state::DeciderState& decider) {
   OpenBlock& block = *find_block(id);
@@ -112,6 +120,7 @@ void Decider::on_slots_chosen(const BlockId& id, SlotMask slots,
   if (slots == 0) {
     return;
   }
+  prefetch_owners(block, slots, PrefetchStage::kBucket);
   block.set_stage(slots, SlotStage::kChosen);
   block.revocations.remove_slots(slots);
   const bool is_late = decider.accepted->ballot != state::kCommitBallot;
@@ -135,10 +144,9 @@ void Decider::on_slots_chosen(const BlockId& id, SlotMask slots,
     cancel_recovery(block, slots, decider);
   }
   port_.log.observe_timestamp(*commit_timestamp);
+  prefetch_owners(block, slots, PrefetchStage::kNode);
   for (const Slot slot : state::SlotRange(slots)) {
-    if (const Transaction* owner = std::exchange(block.slots[slot].owner, nullptr)) {
-      listener_.prefetch_owner(*owner);
-    }
+    block.slots[slot].owner = nullptr;
   }
 }
 

@@ -19,10 +19,31 @@ static_assert(kMaxCompletionBytes + kReservedBytes <= site::kMaxRecordBytes);
 static_assert(protocol::kMaxRequestBytes + kMaxErrorMessageBytes + kMaxReportedReadingBytes <=
               kMaxCompletionBytes);
 
+/// Saves a typical completion one encoding. False if it has a part whose size needs that.
+bool is_far_below_limit(const state::Completion& completion) {
+  constexpr std::size_t kFixedBytes = 256;
+  std::size_t byte_count = kFixedBytes + completion.description.size() + completion.output.size() +
+                           completion.shadow_writes.size() + completion.samples.size();
+  for (const state::FiringBatch& batch : completion.batches) {
+    const std::optional<state::EpisodeLink>& link = batch.episode;
+    if (link && link->extension != state::LinkExtension()) {
+      return false;
+    }
+    byte_count += batch.children.size() +
+                  (state::kMaxBatchSize *
+                   (kFixedBytes + batch.lineage.options.size() + (link ? link->key.size() : 0)));
+  }
+  return completion.unpacked_children.empty() && completion.arming_changes.empty() &&
+         byte_count <= kMaxCompletionBytes;
+}
+
 }  // namespace
 
 std::optional<Error> check_completion_size(const state::Completion& completion,
                                            ByteWriter& scratch) {
+  if (is_far_below_limit(completion)) [[likely]] {
+    return std::nullopt;
+  }
   std::size_t byte_count = encode_temporary(completion, scratch).size();
   // A child that is unpacked, or in a snapshot, has its own copy of its batch's header.
   for (const state::FiringBatch& batch : completion.batches) {
