@@ -124,3 +124,37 @@ The objects of an action were the wrong target: all of `txn` is 7.5%. These part
 
 A large gain needs less work for each write. A write parses its row to find a column, keeps an old version and appends a change record, on each of three
 replicas. Columns at fixed offsets would remove the parse. They change the stored rows, and are not measured.
+
+## A third attempt
+
+These figures use `--imitate-servers`, on a loaded Zen 5. Without that option a simulated leader polls after every message. That added 20,000
+instructions to an action (138,500 against 118,200), which a real leader's pacing removes, so they were a wrong target.
+
+| us of 66 | Work |
+|---|---|
+| 17 | Firing the rule, and its check with the triggers |
+| 14 | The participants' leaders: votes, intents and writes |
+| 11.5 | The action on its home's leader |
+| 6 | Writes on followers |
+| 3 | Encoding and decoding messages |
+| 2 | LZ4 |
+
+| Step | Instructions | Time of the changed functions, us |
+|---|---|---|
+| Before | 118,200 | |
+| The attempts of one poll share the measured delays (`txn::DelayCache`) | 113,900 | 1.10 to 0.71 |
+| A row's list of intents holds their deadlines and classes, and only a write behind an outranked intent gets a timer | | 1.71 to 0.84 |
+| A record field that has its type is not converted; a square root uses 128-bit integers | | 1.16 to 0.74 |
+| An evicted outcome is parsed in place, a batch's votes are looked up together, and children are prefetched | | 8.56 to 6.62 |
+| Long varints are read and written a word at a time | 111,400 with the three rows above | Not separable |
+
+Together they take an action from 65.4 to 59.5 us, with both builds running at the same time.
+
+| Tried and dropped | Result |
+|---|---|
+| A stream takes a record in parts, without a temporary copy | 100 more instructions, and the same time |
+| Applying a write through raw pointers | 2,572 instructions against 2,567 |
+| No compression of entries (profiled, not built) | LZ4 is 10% of the instructions but 3% of the time. A log of 540 bytes for each action instead of 235 costs about as much in encryption, checksums and writes |
+
+**Instructions mislead.** The write path runs at about 7 instructions a nanosecond. The time is in cache misses on the structures of an
+action, which is visited about ten times over 20 ms, with other work in between.
