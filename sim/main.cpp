@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "sim/recovery_simulation.h"
 #include "sim/scale.h"
 #include "sim/seed_runner.h"
 
@@ -15,7 +16,8 @@ constexpr std::size_t kMaxPrintedViolations = 3;
 constexpr std::array kVariantNames{
     "standard",           "dense_faults", "full_blocks", "contended_guards", "protection_schemes",
     "partitions",         "one_fault",    "two_faults",  "retries",          "sensor_retirement",
-    "speculative_guards", "membership",   "upgrade",     "wide_sheds",       "live_sensors"};
+    "speculative_guards", "membership",   "upgrade",     "wide_sheds",       "live_sensors",
+    "site_recovery"};
 
 struct CommandOptions {
   std::string seeds;
@@ -54,7 +56,8 @@ int run_seed_range(const CommandOptions& options) {
     Scenario scenario =
         draw_scenario(seed, options.duration_ms * 1ms, options.variant, options.sharded_ratio);
     scenario.cluster.is_tracing = options.is_tracing;
-    return Simulation(scenario).run();
+    return options.variant == Variant::kSiteRecovery ? RecoverySimulation(scenario).run()
+                                                     : Simulation(scenario).run();
   };
   const auto on_result = [&](std::uint64_t seed, const SimulationResult& result) {
     print_result(options, seed, result);

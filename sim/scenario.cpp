@@ -127,6 +127,18 @@ void use_dense_faults(Random& random, Scenario& scenario) {
   faults.mean_interval = 60ms;
 }
 
+void use_site_losses(Random& random, Scenario& scenario) {
+  while (scenario.cluster.site_count == 1) {
+    scenario.cluster = draw_cluster(random);
+  }
+  // An old disk would be of the lost incarnation.
+  std::erase(scenario.faults.kinds, FaultKind::kOldDisk);
+  if (random.draw_boolean(0.15)) {
+    scenario.cluster.engine.ledger_retention_bytes = 0;
+    scenario.transactions.mean_interval = 1ms;
+  }
+}
+
 // A write can break a promise only if it votes later and commits at a lower timestamp. That needs a
 // delayed vote at another site, which site pauses and degraded links cause.
 void use_contended_guards(Random& random, Scenario& scenario) {
@@ -342,6 +354,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
   } else if (variant == Variant::kUpgrade) {
     scenario.has_upgrade = true;
     scenario.cluster.next_version_ratio = random.draw_choice({0.0, 0.7, 1.0});
+  } else if (variant == Variant::kSiteRecovery) {
+    use_site_losses(random, scenario);
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {

@@ -77,6 +77,8 @@ enum class Variant : std::uint8_t {
   kWideSheds,
   /// Writers whose sensors change faster than a validation, among readers and failovers.
   kLiveSensors,
+  /// Sites are destroyed and recovered, among the seed's faults. RecoverySimulation runs it.
+  kSiteRecovery,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

@@ -15,6 +15,8 @@ using client::ClientCore;
 
 constexpr Duration kProgressTimeout = 5s;
 
+}  // namespace
+
 std::vector<ClientProcess*> add_clients(Cluster& cluster) {
   std::vector<ClientProcess*> clients(cluster.get_site_count());
   for (SiteId site = 0; site < cluster.get_site_count(); ++site) {
@@ -23,7 +25,33 @@ std::vector<ClientProcess*> add_clients(Cluster& cluster) {
   return clients;
 }
 
-}  // namespace
+SimulationResult make_result(Cluster& cluster, const FaultLog& faults, Findings findings) {
+  Counters counters = cluster.collect_counters();
+  const std::uint64_t mismatch_count = counters["firmdb_digest_mismatches_total"];
+  findings.expect(mismatch_count == 0, "replication.equal_digests", "{} digests differ",
+                  mismatch_count);
+  SimulationResult result{std::move(findings.violations), std::move(counters),
+                          cluster.get_world().trace.get_hash()};
+  for (const auto& [check, count] : findings.check_counts) {
+    result.counters[fmt::format("check:{}", check)] = count;
+  }
+  for (const FaultRecord* fault : faults.list_faults({kStartTime, WallTime::max()})) {
+    // The name of a link fault continues with its sites.
+    ++result.counters[fmt::format("fault:{}", fault->name.substr(0, fault->name.find(' ')))];
+  }
+  return result;
+}
+
+bool expect_progress(Cluster& cluster, Findings& findings, std::string_view check,
+                     const std::function<bool()>& condition) {
+  const WallTime start_time = cluster.get_time();
+  bool holds = condition();
+  while (!holds && cluster.get_time() < start_time + kProgressTimeout) {
+    cluster.get_scheduler().run_for(10ms);
+    holds = condition();
+  }
+  return findings.expect(holds, check, "no progress since {}", start_time);
+}
 
 Simulation::Simulation(const Scenario& scenario)
     : scenario_(scenario),
@@ -49,20 +77,7 @@ SimulationResult Simulation::run() {
       check_overdue_locks(audit, lock_monitor_.get_overdue_locks());
     }
   }
-  Counters counters = cluster_.collect_counters();
-  const std::uint64_t mismatch_count = counters["firmdb_digest_mismatches_total"];
-  findings_.expect(mismatch_count == 0, "replication.equal_digests", "{} digests differ",
-                   mismatch_count);
-  SimulationResult result{std::move(findings_.violations), std::move(counters),
-                          cluster_.get_world().trace.get_hash()};
-  for (const auto& [check, count] : findings_.check_counts) {
-    result.counters[fmt::format("check:{}", check)] = count;
-  }
-  for (const FaultRecord* fault : get_fault_log().list_faults({kStartTime, WallTime::max()})) {
-    // The name of a link fault continues with its sites.
-    ++result.counters[fmt::format("fault:{}", fault->name.substr(0, fault->name.find(' ')))];
-  }
-  return result;
+  return make_result(cluster_, get_fault_log(), std::move(findings_));
 }
 
 bool Simulation::load_database() {
@@ -185,13 +200,7 @@ void Simulation::schedule_batch(WallTime end_time) {
 }
 
 bool Simulation::expect_progress(std::string_view check, const std::function<bool()>& condition) {
-  const WallTime start_time = cluster_.get_time();
-  bool holds = condition();
-  while (!holds && cluster_.get_time() < start_time + kProgressTimeout) {
-    cluster_.get_scheduler().run_for(10ms);
-    holds = condition();
-  }
-  return findings_.expect(holds, check, "no progress since {}", start_time);
+  return sim::expect_progress(cluster_, findings_, check, condition);
 }
 
 bool Simulation::define_retry_rules() {

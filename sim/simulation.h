@@ -17,6 +17,13 @@ struct SimulationResult {
   std::uint64_t trace_hash = 0;
 };
 
+/// Returns one client for each site.
+std::vector<ClientProcess*> add_clients(Cluster& cluster);
+SimulationResult make_result(Cluster& cluster, const FaultLog& faults, Findings findings);
+/// Runs the simulation until `condition` holds, which must happen within kProgressTimeout.
+bool expect_progress(Cluster& cluster, Findings& findings, std::string_view check,
+                     const std::function<bool()>& condition);
+
 class Simulation {
  public:
   explicit Simulation(const Scenario& scenario);
@@ -43,7 +50,6 @@ class Simulation {
   bool scan_final_rows();
   bool wait_for_replicas();
 
-  /// Runs the simulation until `condition` holds, which must happen within kProgressTimeout.
   bool expect_progress(std::string_view check, const std::function<bool()>& condition);
   bool define_retry_rules();
   /// Adds the scenario's shard options to the tables that `script` creates.

@@ -10,7 +10,7 @@ void check_parent(const Context& context, const Transaction& child) {
   const SiteId parent_origin =
       is_direct ? context.trace.sensors[sensor].site : context.trace.actions[action.parent].origin;
   const Transaction* const parent = context.table.find_transaction(child.parent);
-  if (parent == nullptr && context.history.sites[parent_origin].missed_record_count > 0) {
+  if (parent == nullptr && context.history.may_lack_records(parent_origin, child.start)) {
     return;
   }
   if (parent == nullptr || !parent->is_committed) {

@@ -26,6 +26,7 @@ CheckResult check_history(const bench::Trace& trace, const History& history) {
   check_completeness(context);
   check_timeliness(context, result);
   check_probes(context);
+  check_recoveries(context);
   violations.move_to(result);
   for (const bench::SiteRecord& record : history.sites) {
     result.transaction_count += table.get_transactions(record.site).size();

@@ -6,9 +6,9 @@ namespace {
 
 /// Whether a stream on which the outcome of `child` can appear has announced a gap.
 bool may_be_in_gap(const Context& context, const Transaction& parent, bench::ActionIndex child) {
-  const bench::RunRecord& sites = context.history.sites;
-  return sites[context.trace.actions[child].origin].missed_record_count > 0 ||
-         (sites[parent.origin].missed_record_count > 0 &&
+  const History& history = context.history;
+  return history.may_lack_records(context.trace.actions[child].origin, parent.start) ||
+         (history.may_lack_records(parent.origin, parent.start) &&
           may_run_at_parents_home(context, {.start = parent.start, .subject = child}));
 }
 

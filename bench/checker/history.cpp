@@ -24,6 +24,15 @@ void merge_fault_intervals(std::vector<bench::Interval>& merged,
 
 }  // namespace
 
+bool History::was_destroyed(SiteId site, Duration start) const {
+  // Above every deadline of the workloads.
+  constexpr Duration kMaxLifetime = std::chrono::seconds(2);
+  return std::ranges::any_of(recoveries, [&](const bench::RecoveryRecord& recovery) {
+    return recovery.site == site &&
+           fault_intervals.at(recovery.fault_index).overlaps({start, start + kMaxLifetime});
+  });
+}
+
 bench::Workload regenerate_workload(const TraceSource& source) {
   bench::Workload workload =
       bench::parse_workload(source.workload_text, "the history's workload", source.overrides);
@@ -52,6 +61,7 @@ History merge_histories(std::vector<History> parts) {
     merge_fault_intervals(merged.fault_intervals, part.fault_intervals);
     std::ranges::move(part.sites, std::back_inserter(merged.sites));
     std::ranges::move(part.hosts, std::back_inserter(merged.hosts));
+    std::ranges::move(part.recoveries, std::back_inserter(merged.recoveries));
     merged.stalls.process_time += part.stalls.process_time;
     std::ranges::copy(part.stalls.freezes, std::back_inserter(merged.stalls.freezes));
   }

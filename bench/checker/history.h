@@ -44,6 +44,14 @@ struct History {
   bench::StallRecord stalls;
   /// Empty unless the run was deployed. Only the report uses them.
   std::vector<bench::HostRecord> hosts;
+  std::vector<bench::RecoveryRecord> recoveries;
+
+  /// True if `site` was destroyed while a transaction that started at `start` may have run there.
+  [[nodiscard]] bool was_destroyed(SiteId site, Duration start) const;
+  /// True if the streams of `site` may then lack the records of that transaction.
+  [[nodiscard]] bool may_lack_records(SiteId site, Duration start) const {
+    return sites[site].missed_record_count > 0 || was_destroyed(site, start);
+  }
 };
 
 /// These throw what parse_workload(), apply_variant() and generate_trace() throw.

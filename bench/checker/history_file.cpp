@@ -79,7 +79,8 @@ History parse_header(const Json& object) {
           .epoch = WallTime(object.at("epoch").get<Duration>()),
           .coupling = parse_enumerator<Coupling>(object.at("coupling")),
           .clock_tolerance = object.at("clock_tolerance").get<Duration>(),
-          .fault_intervals = object.at("fault_intervals").get<std::vector<bench::Interval>>()};
+          .fault_intervals = object.at("fault_intervals").get<std::vector<bench::Interval>>(),
+          .recoveries = object.value("recoveries", std::vector<bench::RecoveryRecord>())};
 }
 
 void add_line(const Json& object, std::vector<History>& histories) {
@@ -113,10 +114,13 @@ void add_line(const Json& object, std::vector<History>& histories) {
 
 void write_history(std::ostream& output, const bench::Trace& trace, const History& history) {
   write_lines(output, "run", 1, [&](std::size_t) {
-    return Json{
-        {"version", kHistoryFormatVersion},           {"source", history.source},
-        {"epoch", history.epoch.time_since_epoch()},  {"coupling", to_string(history.coupling)},
-        {"clock_tolerance", history.clock_tolerance}, {"fault_intervals", history.fault_intervals}};
+    return Json{{"version", kHistoryFormatVersion},
+                {"source", history.source},
+                {"epoch", history.epoch.time_since_epoch()},
+                {"coupling", to_string(history.coupling)},
+                {"clock_tolerance", history.clock_tolerance},
+                {"fault_intervals", history.fault_intervals},
+                {"recoveries", history.recoveries}};
   });
   write_trace(output, trace);
   for (const bench::SiteRecord& site : history.sites) {

@@ -65,6 +65,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShedChanges, transaction, timestamp, number, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyRead, transaction, site, row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeRecord, answer, interval, first_key, last_key,
                                    is_conclusive)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RecoveryRecord, fault_index, site, backup_timestamp,
+                                   restart_timestamp, duration, half_lost_ids, lost_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LockHolder, id, deadline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LockAudit, time, holders, is_answered)
 /// The fields that visit_record_lists() omits, except `nodes`, which only the report uses.

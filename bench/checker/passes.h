@@ -1,6 +1,8 @@
 // The independent passes of the checker. Each reports to the context's ViolationLog.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "bench/checker/transaction_table.h"
 #include "bench/record/connectivity.h"
 
@@ -35,7 +37,12 @@ void check_completeness(const Context& context);
 void check_timeliness(const Context& context, CheckResult& result);
 /// Violation 7.
 void check_probes(const Context& context);
+/// Violations 1 and 6 for the report and the duration of each recovery.
+void check_recoveries(const Context& context);
 
+/// Whether the workload makes `transaction` write a key that `is_selected`.
+bool writes_key(const Context& context, const Transaction& transaction,
+                absl::FunctionRef<bool(bench::KeyId)> is_selected);
 /// The deadline that the workload gives `transaction`.
 Duration get_deadline(const Context& context, const Transaction& transaction);
 bench::DecisionScope get_decision_scope(const Context& context, const Transaction& transaction,

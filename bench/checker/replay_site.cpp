@@ -50,6 +50,7 @@ class RowReplay {
              get_position(changes_.front()) < Position{transaction.timestamp, transaction.id}) {
         report_unexpected_change();
       }
+      advance_to(transaction.timestamp);
       KeyState row = row_;
       for (; access != accesses.end() && access->step->transaction == &transaction &&
              access->step->follows_writers == follows_writers;
@@ -63,6 +64,7 @@ class RowReplay {
     while (!changes_.empty()) {
       report_unexpected_change();
     }
+    advance_to(Timestamp{UINT64_MAX});
   }
 
   void compare_final_row(const KeyState* row) const {
@@ -74,7 +76,26 @@ class RowReplay {
   }
 
  private:
+  /// A recovery of the site returns the row to its state at the backup.
+  void advance_to(Timestamp timestamp) {
+    const std::vector<bench::RecoveryRecord>& recoveries = context_.history.recoveries;
+    for (; recovery_index_ < recoveries.size(); ++recovery_index_) {
+      const bench::RecoveryRecord& recovery = recoveries[recovery_index_];
+      if (recovery.site != key_.site) {
+        continue;
+      }
+      if (timestamp > recovery.backup_timestamp && !saved_row_) {
+        saved_row_ = row_;
+      }
+      if (timestamp < recovery.restart_timestamp) {
+        return;
+      }
+      row_ = std::exchange(saved_row_, std::nullopt).value_or(row_);
+    }
+  }
+
   void consume_change() {
+    advance_to(changes_.front().timestamp);
     row_ = changes_.front().row;
     changes_ = changes_.subspan(1);
   }
@@ -130,7 +151,7 @@ class RowReplay {
         get_position(changes_.front()) == Position{transaction.timestamp, transaction.id}) {
       compare_row(transaction, "wrote", changes_.front().row, row);
       consume_change();
-    } else if (context_.history.sites[key_.site].missed_record_count > 0) {
+    } else if (context_.history.may_lack_records(key_.site, transaction.start)) {
       row_ = row;
     } else {
       context_.violations.add_violation(
@@ -164,6 +185,9 @@ class RowReplay {
   std::span<const ChangeRecord> changes_;
   std::vector<bench::CrossingRecord>& crossings_;
   KeyState row_;
+  /// The next recovery, and the row in its backup.
+  std::size_t recovery_index_ = 0;
+  std::optional<KeyState> saved_row_;
 };
 
 }  // namespace

@@ -34,7 +34,8 @@ class TimelinessChecker {
           ViolationKind::kTimeliness, "{} was answered {} ({}) {} us after its deadline, and {}",
           transaction, to_string(answer.status), to_string(answer.reason),
           (answer.answered_at - deadline).count(), problem);
-    } else if (!is_decided_by(transaction, *repaired_at + bench::kResolutionTimeout)) {
+    } else if (!is_decided_by(transaction, *repaired_at + bench::kResolutionTimeout) &&
+               !context_.history.was_destroyed(transaction.origin, transaction.start)) {
       context_.violations.add_violation(
           ViolationKind::kTimeliness, "{} was not resolved within {} us of the repair at {} us",
           transaction, bench::kResolutionTimeout.count(), repaired_at->count());
@@ -121,16 +122,19 @@ class TimelinessChecker {
   std::atomic<std::uint64_t> late_parent_count_ = 0;
 };
 
-bool writes_remotely(const Context& context, const Transaction& transaction) {
+}  // namespace
+
+bool writes_key(const Context& context, const Transaction& transaction,
+                absl::FunctionRef<bool(bench::KeyId)> is_selected) {
   const bench::Trace& trace = context.trace;
-  const auto has_remote_key = [&](const auto& plan) {
-    return bench::has_remote_key(transaction.origin, plan.keys);
+  const auto has_key = [&](const auto& plan) {
+    return std::ranges::any_of(plan.keys, is_selected);
   };
   if (transaction.role == Role::kAction) {
-    return has_remote_key(trace.actions[transaction.subject]);
+    return has_key(trace.actions[transaction.subject]);
   }
   if (transaction.role == Role::kBackground) {
-    return has_remote_key(trace.background[transaction.subject]);
+    return has_key(trace.background[transaction.subject]);
   }
   if (transaction.role != Role::kFiringCheck || !bench::is_inline(context.history.coupling) ||
       trace.sensors[transaction.subject].rule == bench::kNoIndex) {
@@ -138,10 +142,8 @@ bool writes_remotely(const Context& context, const Transaction& transaction) {
   }
   const bench::Rule& rule = trace.rules[trace.sensors[transaction.subject].rule];
   return std::ranges::any_of(std::span(trace.actions).subspan(rule.first_action, rule.action_count),
-                             has_remote_key);
+                             has_key);
 }
-
-}  // namespace
 
 Duration get_deadline(const Context& context, const Transaction& transaction) {
   const bench::Trace& trace = context.trace;
@@ -169,7 +171,10 @@ Duration get_deadline(const Context& context, const Transaction& transaction) {
 
 bench::DecisionScope get_decision_scope(const Context& context, const Transaction& transaction,
                                         Duration due_at) {
-  return {transaction.origin, {transaction.start, due_at}, writes_remotely(context, transaction)};
+  return {transaction.origin,
+          {transaction.start, due_at},
+          writes_key(context, transaction,
+                     [&](bench::KeyId key) { return key.site != transaction.origin; })};
 }
 
 bool may_run_at_parents_home(const Context& context, const Transaction& action) {

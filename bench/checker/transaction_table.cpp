@@ -150,7 +150,8 @@ void TransactionTable::add_answers(const bench::SiteRecord& record) {
 void TransactionTable::add_unknown_notice(SiteId site, const bench::AnswerRecord& notice) {
   const auto entry = sites_[site].by_id.find(notice.id);
   if (entry == sites_[site].by_id.end() || entry->second->decision == nullptr) {
-    if (history_.sites[site].missed_record_count == 0) {
+    if (!history_.may_lack_records(site, notice.answered_at) &&
+        !history_.was_destroyed(notice.id.get_home(), notice.answered_at)) {
       violations_.add_violation(
           ViolationKind::kTimeliness,
           "transaction {} was reported outcome_unknown at site {} at {} us, and never resolved",
@@ -186,7 +187,7 @@ void TransactionTable::infer_commit(const bench::ChangeRecord& change) {
   const auto action = static_cast<bench::ActionIndex>(change.row.writer);
   // An outcome lost in an announced gap is reconstructed from the id that the action wrote.
   if (find_mutable(change.transaction) == nullptr && home < sites_.size() &&
-      history_.sites[home].missed_record_count > 0 && action < trace_.actions.size()) {
+      history_.may_lack_records(home, change.row.writer_time) && action < trace_.actions.size()) {
     const bool is_inline = bench::is_inline(history_.coupling);
     add_transaction(
         {.id = change.transaction,

@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <sys/prctl.h>
 
+#include "bench/driver/site_rebuild.h"
 #include "bench/driver/stall_schedule.h"
 #include "launcher/status_probe.h"
 
@@ -46,7 +47,28 @@ std::vector<Interval> FaultInjector::wait_for_faults() {
   return intervals;
 }
 
+Interval FaultInjector::rebuild_site(const Fault& fault) {
+  SiteRebuild rebuild(cluster_, fault.sites.front(), get_fault_index(fault));
+  if (sleep_until(fault.backup_at)) {
+    rebuild.take_backup();
+  }
+  if (!sleep_until(fault.start)) {
+    return {fault.start, fault.end};
+  }
+  const Duration started_at = clock_.get_time();
+  rebuild.destroy_site();
+  if (sleep_until(fault.end)) {
+    RecoveryRecord record = rebuild.recover_site();
+    const std::scoped_lock lock(mutex_);
+    recoveries_.push_back(std::move(record));
+  }
+  return {started_at, clock_.get_time()};
+}
+
 Interval FaultInjector::run_fault(const Fault& fault) {
+  if (fault.kind == FaultKind::kDestroy) {
+    return rebuild_site(fault);
+  }
   if (fault.kind == FaultKind::kFeedStall || !sleep_until(fault.start - kResolutionTime)) {
     return {fault.start, fault.end};
   }

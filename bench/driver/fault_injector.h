@@ -28,7 +28,8 @@ class FaultInjector {
   /// Waits for every fault to end, and returns when each was in force. Throws std::runtime_error if
   /// one could not be injected.
   std::vector<Interval> wait_for_faults();
-  /// These two are complete once wait_for_faults() has returned.
+  /// These three are complete once wait_for_faults() has returned.
+  [[nodiscard]] const std::vector<RecoveryRecord>& get_recoveries() const { return recoveries_; }
   [[nodiscard]] const StallRecord& get_stalls() const { return stalls_; }
   [[nodiscard]] const std::vector<FaultTargetRecord>& get_targets() const { return targets_; }
 
@@ -40,6 +41,7 @@ class FaultInjector {
   };
 
   Interval run_fault(const Fault& fault);
+  Interval rebuild_site(const Fault& fault);
   std::vector<NodeId> resolve_targets(const Fault& fault);
   std::optional<NodeId> resolve_replica(FaultTarget target, ShardId shard);
   std::optional<NodeId> resolve_distributed_follower(const std::vector<NodeId>& active_replicas);
@@ -61,6 +63,7 @@ class FaultInjector {
   bool is_cancelled_ = false;
   std::map<NodeId, NodeState> nodes_;
   StallRecord stalls_;
+  std::vector<RecoveryRecord> recoveries_;
   std::vector<FaultTargetRecord> targets_;
   std::vector<std::future<Interval>> threads_;
 };

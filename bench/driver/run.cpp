@@ -198,6 +198,13 @@ class Runner {
     if (injector) {
       history.fault_intervals = injector->wait_for_faults();
       history.stalls = injector->get_stalls();
+      history.recoveries = injector->get_recoveries();
+    }
+    for (const RecoveryRecord& recovery : history.recoveries) {
+      log_ << fmt::format(
+          "Site {} served {} ms after its new nodes started. Reported: {} half lost, {} wholly\n",
+          recovery.site, recovery.duration / milliseconds(1), recovery.half_lost_ids.size(),
+          recovery.lost_ids.size());
     }
     history.sites.resize(drivers_.size());
     run_concurrently(drivers_.size(), [&](std::size_t index) {

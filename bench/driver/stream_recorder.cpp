@@ -95,40 +95,65 @@ void record_change(SiteContext& context, const Change& change) {
   }
 }
 
-/// `is_live` becomes ready when the stream has started.
 template <typename Record>
-StreamHandler<Record> make_handler(SiteContext& context, std::string_view name,
-                                   void (*record_entry)(SiteContext&, const Record&),
-                                   std::future<void>& is_live) {
+struct Stream {
+  std::string_view name;
+  StreamId (Client::*follow)(const StreamOptions&, StreamHandler<Record>);
+  void (*record_entry)(SiteContext&, const Record&);
+};
+
+bool has_destroyed_site(const SiteContext& context) {
+  return std::ranges::any_of(context.trace.workload.faults, [&](const Fault& fault) {
+    return fault.kind == FaultKind::kDestroy && fault.has_site(context.site) &&
+           context.clock.get_time() > fault.start;
+  });
+}
+
+/// The result becomes ready when the stream has started.
+template <typename Record>
+std::future<void> follow_stream(SiteContext& context, const Stream<Record>& stream,
+                                const StreamOptions& options = {}) {
   auto promise = std::make_shared<std::promise<void>>();
-  is_live = promise->get_future();
-  return {.on_record =
-              [&context, name, record_entry](std::uint64_t, const Record& record) {
-                context.catch_failure(name, [&] { record_entry(context, record); });
-              },
-          .on_gap =
-              [&context](std::uint64_t, std::uint64_t missed_count) {
-                context.record.missed_record_count += missed_count;
-              },
-          .on_live =
-              [promise](std::uint64_t) mutable {
-                if (promise) {
-                  std::exchange(promise, nullptr)->set_value();
-                }
-              },
-          .on_error = [&context,
-                       name](const Error& error) { context.set_failure(name, error.message); }};
+  std::future<void> is_live = promise->get_future();
+  const auto on_error = [&context, stream](const Error& error) {
+    if (error.reason == Reason::kInvalidRequest && has_destroyed_site(context)) {
+      // The successor's stream is a new one.
+      context.schedule_task(context.clock.get_time(), [&context, stream] {
+        follow_stream(context, stream, {.start_sequence = 0});
+      });
+    } else {
+      context.set_failure(stream.name, error.message);
+    }
+  };
+  (context.client.*stream.follow)(
+      options, {.on_record =
+                    [&context, stream](std::uint64_t, const Record& record) {
+                      context.catch_failure(stream.name,
+                                            [&] { stream.record_entry(context, record); });
+                    },
+                .on_gap =
+                    [&context](std::uint64_t, std::uint64_t missed_count) {
+                      context.record.missed_record_count += missed_count;
+                    },
+                .on_live =
+                    [promise](std::uint64_t) mutable {
+                      if (promise) {
+                        std::exchange(promise, nullptr)->set_value();
+                      }
+                    },
+                .on_error = on_error});
+  return is_live;
 }
 
 }  // namespace
 
 void start_recording(SiteContext& outcome_context, SiteContext& change_context) {
   constexpr std::chrono::seconds kTimeout(10);
-  std::array<std::future<void>, 2> streams;
-  outcome_context.client.follow_outcomes(
-      {}, make_handler(outcome_context, "outcome stream", record_outcome, streams[0]));
-  change_context.client.follow_changes(
-      {}, make_handler(change_context, "change stream", record_change, streams[1]));
+  const std::array streams{
+      follow_stream<Outcome>(outcome_context,
+                             {"outcome stream", &Client::follow_outcomes, record_outcome}),
+      follow_stream<Change>(change_context,
+                            {"change stream", &Client::follow_changes, record_change})};
   for (const std::future<void>& is_live : streams) {
     if (is_live.wait_for(kTimeout) != std::future_status::ready) {
       throw std::runtime_error(fmt::format("the streams of site {} did not start within {} s",

@@ -15,7 +15,7 @@ constexpr std::ptrdiff_t kWitnessCount = 2;
 
 bool stops_processes(const Fault& fault) {
   return fault.kind == FaultKind::kPause || fault.kind == FaultKind::kKill ||
-         fault.kind == FaultKind::kPowerLoss;
+         fault.kind == FaultKind::kPowerLoss || fault.kind == FaultKind::kDestroy;
 }
 
 bool cuts_links(const Fault& fault) {
@@ -68,7 +68,8 @@ bool stops_sites(const Workload& workload, const Fault& fault) {
 }
 
 Duration get_recovery_time(const Fault& fault) {
-  return std::chrono::seconds(fault.kind == FaultKind::kPowerLoss ? 5 : 1);
+  return std::chrono::seconds(
+      fault.kind == FaultKind::kPowerLoss || fault.kind == FaultKind::kDestroy ? 5 : 1);
 }
 
 Duration get_release_time(const Fault& fault) {

@@ -205,6 +205,20 @@ struct BareRecord {
   std::vector<BareRound> rounds;
 };
 
+/// The result of a `destroy` fault.
+struct RecoveryRecord {
+  std::uint32_t fault_index = 0;
+  SiteId site = 0;
+  /// The site has lost its commits between these two.
+  Timestamp backup_timestamp{};
+  Timestamp restart_timestamp{};
+  /// From the start of the new nodes until the site serves.
+  Duration duration{};
+  /// From the command's report.
+  std::vector<TransactionId> half_lost_ids;
+  std::vector<TransactionId> lost_ids;
+};
+
 /// What one host of a deployed run measured, apart from its generator's sites.
 struct HostRecord {
   std::string name;

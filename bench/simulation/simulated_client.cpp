@@ -104,6 +104,10 @@ class SimulatedClient final : public Client {
   void mark_restored(SiteId site, Timestamp backup_timestamp, ErrorCallback callback) override {
     run_request(&ClientCore::mark_restored, callback, site, backup_timestamp);
   }
+  void run_recovery_step(SiteId site, ShardIndex shard_index, std::string request,
+                         Callback<Result<std::string>> callback) override {
+    run_request(&ClientCore::run_recovery_step, callback, site, shard_index, request);
+  }
   void restore_episodes(SiteId site, std::vector<Row> rows,
                         Callback<std::optional<Error>> callback) override {
     run_request(&ClientCore::restore_episodes, callback, site, rows);

@@ -52,6 +52,8 @@ void inject_simulated_fault(sim::Cluster& cluster, sim::FaultInjector& injector,
       return injector.kill_nodes(targets, duration);
     case FaultKind::kPowerLoss:
       return injector.cut_power(targets, duration);
+    case FaultKind::kDestroy:
+      throw std::runtime_error("a `destroy` fault needs real processes");
     case FaultKind::kPartition:
     case FaultKind::kDegradeLink:
       return inject_link_fault(cluster, fault);

@@ -32,9 +32,9 @@ void read_degradation(TomlTable& table, Fault& fault) {
 }
 
 void read_target(TomlTable& table, const Workload& workload, Fault& fault) {
-  const bool affects_whole_sites = fault.kind == FaultKind::kPartition ||
-                                   fault.kind == FaultKind::kDegradeLink ||
-                                   fault.kind == FaultKind::kFeedStall;
+  const bool affects_whole_sites =
+      fault.kind == FaultKind::kPartition || fault.kind == FaultKind::kDegradeLink ||
+      fault.kind == FaultKind::kFeedStall || fault.kind == FaultKind::kDestroy;
   if (affects_whole_sites && !table.find_value("target")) {
     return;
   }
@@ -76,6 +76,14 @@ void read_fault_parameters(TomlTable& table, SiteId site_count, Fault& fault) {
     case FaultKind::kSlowCpu:
       fault.run_time = read_time(table, "run_ms", 0.1);
       fault.stop_time = read_time(table, "stop_ms", 0.1);
+      break;
+    case FaultKind::kDestroy:
+      fault.backup_at = read_time(table, "backup_at_ms");
+      if (fault.sites.size() != 1 || fault.backup_at >= fault.start ||
+          fault.end - fault.start < std::chrono::seconds(1)) {
+        table.get_value("kind").throw_error(
+            "needs one site, a backup_at_ms before at_ms, and a duration_ms of at least 1000");
+      }
       break;
     case FaultKind::kStalls:
       fault.run_time = read_time(table, "mean_run_ms", 0.1);

@@ -177,10 +177,11 @@ enum class FaultKind : std::uint8_t {
   kSlowDisk,
   kSlowCpu,
   kStalls,
+  kDestroy,
 };
-inline constexpr std::array<std::string_view, 10> kFaultKindNames{
-    "pause",      "kill",       "power_loss", "partition", "degrade_link",
-    "feed_stall", "clock_step", "slow_disk",  "slow_cpu",  "stalls"};
+inline constexpr std::array<std::string_view, 11> kFaultKindNames{
+    "pause",      "kill",      "power_loss", "partition", "degrade_link", "feed_stall",
+    "clock_step", "slow_disk", "slow_cpu",   "stalls",    "destroy"};
 
 enum class FaultTarget : std::uint8_t { kLeader, kCoordinator, kFollower, kAll };
 
@@ -205,6 +206,8 @@ struct Fault {
   Duration run_time{};
   Duration stop_time{};
   Range<Duration> stall_time;
+  /// destroy: when the backup starts.
+  Duration backup_at{};
 
   [[nodiscard]] bool has_site(SiteId site) const;
   /// Whether `from` is in `sites` and `to` is another site in `peers`.

@@ -155,6 +155,9 @@ class Client {
   /// and compiles them like stored ones. It assigns new ids, and replaces only rules.
   virtual void restore_definitions(std::vector<CatalogDefinition> definitions,
                                    Callback<Result<DefinitionResult>> callback) = 0;
+  /// For `firmdb site recover`, which defines the bytes of `request` and of the reply.
+  virtual void run_recovery_step(SiteId site, ShardIndex shard_index, std::string request,
+                                 Callback<Result<std::string>> callback) = 0;
   /// For administrators. Like a scan, it makes the site retain the snapshot and write above it.
   virtual void describe_snapshot(SnapshotRequest request,
                                  Callback<Result<SnapshotState>> callback) = 0;

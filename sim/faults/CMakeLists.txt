@@ -1,1 +1,1 @@
-firmdb_add_library(sim_faults firmdb_sim_runtime)
+firmdb_add_library(sim_faults firmdb_recovery firmdb_sim_runtime)

@@ -6,6 +6,7 @@
 #include <boost/core/demangle.hpp>
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,7 +52,7 @@ std::string format_value(const T& value) {
   } else if constexpr (codec_detail::Text<T>) {
     constexpr std::size_t kMaxShownBytes = 96;
     return '"' + absl::CHexEscape(std::string(value.substr(0, kMaxShownBytes))) + '"';
-  } else if constexpr (codec_detail::Sequence<T>) {
+  } else if constexpr (codec_detail::Sequence<T> || kIsInstance<T, std::set>) {
     std::for_each(value.begin(), value.end(), append);
     return fmt::format("[{}]", fmt::join(parts, " "));
   } else if constexpr (kIsInstance<T, std::optional>) {

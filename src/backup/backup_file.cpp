@@ -4,8 +4,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "client/definitions.h"
 #include "net/descriptor.h"
 #include "program/catalog_source.h"
+#include "session/sql_error.h"
+#include "sql/compiler.h"
 #include "storage/frame.h"
 
 namespace firmdb::backup {
@@ -13,7 +16,7 @@ namespace {
 
 /// "FIRMBKUP". Frame i has the salt kMagic + i, so a missing or reordered frame is invalid.
 constexpr std::uint64_t kMagic = 0x50554B424D524946;
-constexpr std::uint32_t kVersion = 3;
+constexpr std::uint32_t kVersion = 4;
 /// The header, which holds every definition, is the largest frame.
 constexpr std::size_t kMaxPayloadBytes = 2 * program::kMaxRuleSetBytes;
 
@@ -29,6 +32,15 @@ void sync_path(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+std::shared_ptr<const program::Catalog> compile_tables(const CatalogSnapshot& catalog) {
+  CatalogSnapshot tables{catalog.version, catalog.next_id};
+  std::ranges::copy_if(catalog.definitions, std::back_inserter(tables.definitions),
+                       [](const CatalogDefinition& definition) {
+                         return definition.kind == CatalogDefinition::Kind::kTable;
+                       });
+  return session::get_or_throw(sql::compile_catalog(client::to_catalog_source(std::move(tables))));
+}
 
 std::vector<std::string> list_warnings(const BackupHeader& header) {
   std::vector<std::string> warnings;
@@ -96,7 +108,11 @@ BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
     header_ = {header.site_count, header.timestamp, std::move(header.catalog)};
   } else if (version == 2) {
     header_ =
-        decode_record<BackupHeader>(Bytes(read_frame()) + encode_bytes(header_.skipped_shards));
+        decode_record<BackupHeader>(Bytes(read_frame()) + encode_bytes(header_.skipped_shards) +
+                                    encode_bytes(header_.cluster_incarnation));
+  } else if (version == 3) {
+    header_ = decode_record<BackupHeader>(Bytes(read_frame()) +
+                                          encode_bytes(header_.cluster_incarnation));
   } else if (version == kVersion) {
     header_ = decode_record<BackupHeader>(read_frame());
   } else {

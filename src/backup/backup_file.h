@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/shard_id.h"
 #include "firmdb/client_types.h"
+#include "program/catalog.h"
 
 namespace firmdb::backup {
 
@@ -25,7 +26,12 @@ struct BackupHeader {
   WallTime steady_time;
   /// Those of sites that are saved in part. Version 2 lacks the list.
   std::vector<ShardId> skipped_shards;
+  /// The incarnation of site 0, which identifies the cluster. 0 before version 4.
+  std::uint32_t cluster_incarnation = 0;
 };
+
+/// Returns the tables of `catalog`, without its other definitions.
+std::shared_ptr<const program::Catalog> compile_tables(const CatalogSnapshot& catalog);
 
 /// Returns what the backup lacks of its cluster.
 std::vector<std::string> list_warnings(const BackupHeader& header);

@@ -4,10 +4,8 @@
 
 #include <thread>
 
-#include "client/definitions.h"
 #include "client/site_scan.h"
 #include "session/sql_error.h"
-#include "sql/compiler.h"
 
 namespace firmdb::backup {
 namespace {
@@ -127,13 +125,7 @@ void Snapshot::check_membership(const std::vector<SnapshotState>& states) const 
 
 void Snapshot::fetch_catalog() {
   header_.catalog = session::get_or_throw(BlockingClient(client_).fetch_catalog());
-  CatalogSnapshot tables{header_.catalog.version, header_.catalog.next_id};
-  std::ranges::copy_if(header_.catalog.definitions, std::back_inserter(tables.definitions),
-                       [](const CatalogDefinition& definition) {
-                         return definition.kind == CatalogDefinition::Kind::kTable;
-                       });
-  tables_ =
-      session::get_or_throw(sql::compile_catalog(client::to_catalog_source(std::move(tables))));
+  tables_ = compile_tables(header_.catalog);
 }
 
 Timestamp Snapshot::fetch_arming() {
@@ -145,6 +137,8 @@ Timestamp Snapshot::fetch_arming() {
     const std::vector<SnapshotState> states = describe_shards(Timestamp{});
     check_membership(states);
     for (std::size_t index = 0; index < states.size(); ++index) {
+      header_.cluster_incarnation =
+          std::max(header_.cluster_incarnation, get_incarnation(states[index], ShardId{0}));
       header_.site_time = std::max(header_.site_time, states[index].site_time);
       header_.steady_time = std::max(header_.steady_time, states[index].steady_time);
       for (const SnapshotState::ArmingChange& change : states[index].arming_page) {

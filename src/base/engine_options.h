@@ -63,6 +63,8 @@ struct EngineOptions {
   std::size_t change_retention_bytes = std::size_t{8} << 20U;
   /// Memory for the older records of each of those streams that a cursor has not acknowledged.
   std::size_t cursor_retention_bytes = std::size_t{16} << 20U;
+  /// Memory for the recent commits between shards, from which a recovery reports the lost ones.
+  std::size_t ledger_retention_bytes = std::size_t{16} << 20U;
   /// Firings at or above this criticality enter the event log. It is off by default, because only
   /// the operator knows which classes are protection; set it to the lowest: journal/event-log.md.
   std::optional<Criticality> event_log_criticality;

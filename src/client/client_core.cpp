@@ -234,6 +234,19 @@ class Core final : public ClientCore {
     }
   }
 
+  void run_recovery_step(SiteId site, ShardIndex shard_index, std::string request,
+                         Callback<Result<std::string>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    if (const auto shard = find_shard(site, shard_index, callback)) {
+      requests_.submit_request<protocol::RecoveryReply>(
+          {.shard = *shard}, protocol::RecoveryStep{.request = std::move(request)},
+          adapt_callback(std::move(callback), [](protocol::RecoveryReply& reply) {
+            return reply.error ? Result<std::string>(std::move(*reply.error))
+                               : std::move(reply.reply);
+          }));
+    }
+  }
+
   void update_replicas(const Topology& topology, Instant /*now*/) override {
     context_.update_replicas(topology);
   }

@@ -87,6 +87,8 @@ class ClientCore : public Actor {
   virtual void advance_version(SiteId site, ShardIndex shard_index, ClusterVersion version,
                                bool should_activate, Callback<std::optional<Error>> callback,
                                Instant now) = 0;
+  virtual void run_recovery_step(SiteId site, ShardIndex shard_index, std::string request,
+                                 Callback<Result<std::string>> callback, Instant now) = 0;
   /// Adopts the replicas that `topology` lists for the shards of CoreOptions::topology.
   virtual void update_replicas(const Topology& topology, Instant now) = 0;
   virtual void mark_restored(SiteId site, Timestamp backup_timestamp,

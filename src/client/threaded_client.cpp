@@ -199,6 +199,12 @@ class ThreadedClient final : public Client, private IoSource {
                     std::move(callback));
   }
 
+  void run_recovery_step(SiteId site, ShardIndex shard_index, std::string request,
+                         Callback<Result<std::string>> callback) override {
+    enqueue_command(&ClientCore::run_recovery_step, site, shard_index, std::move(request),
+                    std::move(callback));
+  }
+
   void mark_restored(SiteId site, Timestamp backup_timestamp,
                      Callback<std::optional<Error>> callback) override {
     enqueue_command(&ClientCore::mark_restored, site, backup_timestamp, std::move(callback));

@@ -29,6 +29,7 @@ constexpr auto kEngineTunables = std::to_array<Tunable<EngineOptions>>({
     {"outcome_retention_bytes", &EngineOptions::outcome_retention_bytes},
     {"change_retention_bytes", &EngineOptions::change_retention_bytes},
     {"cursor_retention_bytes", &EngineOptions::cursor_retention_bytes},
+    {"ledger_retention_bytes", &EngineOptions::ledger_retention_bytes},
     {"event_log_criticality", &EngineOptions::event_log_criticality},
     {"event_retention_bytes", &EngineOptions::event_retention_bytes},
     {"event_retention_seconds", &EngineOptions::event_retention},

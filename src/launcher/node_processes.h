@@ -78,6 +78,8 @@ class NodeProcesses {
   /// The cumulative fields include the node's earlier processes.
   [[nodiscard]] ResourceUsage get_usage(NodeId node) const;
   [[nodiscard]] std::filesystem::path get_log_file(NodeId node) const;
+  /// As in NodeProcessOptions.
+  [[nodiscard]] const std::filesystem::path& get_executable() const { return options_.executable; }
 
  private:
   struct Slot {

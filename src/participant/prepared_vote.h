@@ -93,6 +93,8 @@ struct PreparedVote {
 
   /// The fields of its VoteRecord.
   state::BasicVote<Bytes> logged;
+  /// site::Prepare::participants, until the vote is appended.
+  ByteView participants;
   SlotMask undecided_slots = 0;
   /// find_recovery_time() for these `undecided_slots`. It saves a cache miss for each attempt.
   mutable std::pair<SlotMask, WallTime> cached_recovery_time{0, WallTime::max()};

@@ -76,6 +76,7 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
     port_.node.metrics.increment(site::Counter::kMalformedMessages);
     return;
   }
+  vote->participants = request.participants;
   intents_.resolve_rows(*vote);
   state::BasicVote<Bytes>& logged = vote->logged;
   port_.node.charge_writes(vote->intents.size(), logged.work.size());
@@ -105,8 +106,14 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
     }
   }
   if (logged.yes_slots != 0) {
-    port_.log.append_record(state::VoteRecord{logged.header, logged.slots, logged.yes_slots,
-                                              logged.promised_slots, logged.proposal, logged.work});
+    const state::SharedVoteRecord record{{logged.header, logged.slots, logged.yes_slots,
+                                          logged.promised_slots, logged.proposal, logged.work},
+                                         std::exchange(vote->participants, {})};
+    if (record.participants.empty()) {
+      port_.log.append_record(record.vote);
+    } else {
+      port_.log.append_record(record);
+    }
     port_.log.expedite_top_class(logged.header.criticality);
     requester_.watch_vote(*vote);
     intents_.add_vote(std::move(vote));
@@ -117,6 +124,7 @@ sched::RunQueue::Task Voter::make_retry_task(const PreparedAttempt& attempt, boo
   site::Prepare request{attempt.vote->logged.header, state::to_mask(attempt.header.id.slot),
                         attempt.header.deadline,     {},
                         Bytes(attempt.bytes),        attempt.is_predicted ? state::kAllSlots : 0};
+  request.participants = attempt.vote->participants;
   return [this, request = std::move(request), is_memory_final]() mutable {
     serve_prepare(std::move(request), is_memory_final);
   };

@@ -478,6 +478,20 @@ struct RestoreEpisodes {
   program::CatalogVersion min_catalog_version = 0;
 };
 
+/// Administrators only. Answered by RecoveryReply.
+struct RecoveryStep {
+  RequestId request_id = 0;
+  /// An encoded state::RecoveryRequest.
+  Bytes request;
+};
+
+struct RecoveryReply {
+  RequestId request_id = 0;
+  /// An encoded state::ShardSurvey or state::LedgerPage.
+  Bytes reply;
+  std::optional<Error> error;
+};
+
 /// Answers TransferLeadership, ChangeReplicas, AdvanceVersion, UpdateCursor, MarkRestored,
 /// RestoreEpisodes, and a Subscribe that is rejected.
 struct Acknowledgement {
@@ -488,10 +502,10 @@ struct Acknowledgement {
 using Request =
     std::variant<Hello, Publish, Execute, Define, GetCatalog, GetOutcome, Subscribe, Unsubscribe,
                  Scan, GetStatus, TransferLeadership, UpdateCursor, MarkRestored, DescribeSnapshot,
-                 RestoreEpisodes, ChangeReplicas, AdvanceVersion>;
+                 RestoreEpisodes, ChangeReplicas, AdvanceVersion, RecoveryStep>;
 using Reply = std::variant<LeaderInfo, PublishReply, StatementReply, Answer, DefineReply,
                            CatalogReply, OutcomeReply, StreamBatch, ScanReply, StatusReply,
-                           Acknowledgement, SnapshotReply, Backlog>;
+                           Acknowledgement, SnapshotReply, Backlog, RecoveryReply>;
 
 /// A whole message; `Body` is Request or Reply.
 template <typename Body>

@@ -36,6 +36,8 @@ void Replica::transfer_leadership(std::optional<ReplicaIndex> target, std::strin
   core_->transfer_leadership(target, cause);
 }
 
+void Replica::raise_term(Term term) { core_->raise_term(term); }
+
 void Replica::set_preferred_leader(std::optional<ReplicaIndex> replica) {
   core_->set_preferred_leader(replica);
 }

@@ -67,6 +67,8 @@ class Replica : public ReplicatedLog {
   /// `cause` must be a literal; get_leadership_loss_cause() returns it.
   void transfer_leadership(std::optional<ReplicaIndex> target,
                            std::string_view cause = "transfer_requested");
+  /// Campaigns in `term`, if this replica leads a lower one. It may call the StateMachine.
+  void raise_term(Term term);
   /// Replaces ReplicaOptions::preferred_leader.
   void set_preferred_leader(std::optional<ReplicaIndex> replica);
   void set_listed_replicas(ReplicaSet replicas);

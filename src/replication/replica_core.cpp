@@ -282,6 +282,13 @@ void ReplicaCore::start_election() {
   election_.start_vote();
 }
 
+void ReplicaCore::raise_term(Term term) {
+  if (std::holds_alternative<Leader>(role_) && get_term() < term) {
+    enter_term(term);
+    election_.start_vote();
+  }
+}
+
 void ReplicaCore::leave_role() {
   FIRMDB_ASSERT(!is_serving_);
   if (std::holds_alternative<Leader>(role_)) {

@@ -26,6 +26,7 @@ class ReplicaCore {
   void check_health(Instant now);
   void propose_entry(ByteView entry);
   void transfer_leadership(std::optional<ReplicaIndex> target, std::string_view cause);
+  void raise_term(Term term);
   void set_preferred_leader(std::optional<ReplicaIndex> replica) {
     home_link_.set_home_replica(replica);
   }

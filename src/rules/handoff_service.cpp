@@ -192,6 +192,11 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
     context_.node.metrics.increment(site::Counter::kMalformedMessages);
     return;
   }
+  if (firing.handoff_sequence < context_.state.get_first_handoff_sequence(source)) [[unlikely]] {
+    // Invariant (P4): it may have run at a lost predecessor, so it must not run again.
+    context_.send_completion(source, site::HandoffLogged{firing.id, state::FiringResult::kFailed});
+    return;
+  }
   // Invariant: a home raises a firing's fences before the firing reads its rows.
   fences_.raise_fences(message.demand.fences);
   const TransactionId id = firing.id;
@@ -293,8 +298,10 @@ void HandoffService::log_result(const site::HandoffLogged& message) {
 // A former leader may lack the firing because it has never applied it.
 void HandoffService::release_result(const TransactionId& id, std::uint64_t sequence) {
   const auto channel = context_.state.handoff_channels.find(get_home_shard(id));
-  if (channel != context_.state.handoff_channels.end() && sequence < channel->second.sent_count &&
-      context_.state.firings.find(id) == nullptr) {
+  const bool was_sent =
+      sequence < context_.state.get_first_handoff_sequence(get_home_shard(id)) ||
+      (channel != context_.state.handoff_channels.end() && sequence < channel->second.sent_count);
+  if (was_sent && context_.state.firings.find(id) == nullptr) {
     context_.send_completion(get_home_shard(id), site::HandoffRelease{id});
   }
 }

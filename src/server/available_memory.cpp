@@ -64,7 +64,7 @@ std::size_t derive_row_memory_limit(const config::ClusterConfig& config, NodeId 
   const std::size_t share_bytes = memory.host_bytes / node_count;
   const std::size_t reserved_bytes =
       kBaseBytes + config.engine.outcome_retention_bytes + config.engine.change_retention_bytes +
-      config.replication.max_cached_log_bytes +
+      config.engine.ledger_retention_bytes + config.replication.max_cached_log_bytes +
       (config.engine.event_log_criticality ? config.engine.event_retention_bytes : 0);
   const auto subtract_bytes = [](std::size_t total, std::size_t part) {
     return total - std::min(total, part);

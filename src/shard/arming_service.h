@@ -26,6 +26,8 @@ class ArmingService {
     const auto received = received_sequences_.find(sender);
     return last_sequence <= (received != received_sequences_.end() ? received->second : 0);
   }
+  /// The successor of a fenced `shard` numbers its changes anew.
+  void forget_shard(ShardId shard) { received_sequences_.erase(shard); }
   void handle_request(ShardId sender, const site::ArmingRequest& request);
   void handle_page(ShardId sender, const state::ArmingPage& page);
 

@@ -281,6 +281,7 @@ void CatalogService::handle_chunk(ShardId sender, const state::CatalogChunk& chu
   if (chunk.position != appended_end_ && !starts_newer_log) {
     return;
   }
+  complete_end_ = chunk.head ? std::nullopt : std::optional(complete_end_.value_or(appended_end_));
   append_chunk(chunk);
   if (chunk.head) {
     appended_version_ = chunk.head->version;
@@ -290,6 +291,10 @@ void CatalogService::handle_chunk(ShardId sender, const state::CatalogChunk& chu
     context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
                            [this, sender] { request_chunk(sender); });
   }
+}
+
+void CatalogService::discard_partial_copy() {
+  appended_end_ = std::exchange(complete_end_, std::nullopt).value_or(appended_end_);
 }
 
 void CatalogService::append_chunk(const state::CatalogChunk& chunk) {

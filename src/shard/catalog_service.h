@@ -35,6 +35,9 @@ class CatalogService {
   void handle_announcement(ShardId sender, program::CatalogVersion version);
   void handle_request(ShardId sender, const site::CatalogRequest& request);
   void handle_chunk(ShardId sender, const state::CatalogChunk& chunk);
+  /// A version whose source is lost may never be completed, and another may take its positions.
+  void discard_partial_copy();
+  [[nodiscard]] program::CatalogVersion get_appended_version() const { return appended_version_; }
 
  private:
   using ChangePointer = std::shared_ptr<const sql::EncodedChange>;
@@ -66,6 +69,8 @@ class CatalogService {
   /// At the catalog site, this includes a version whose chunks are still being appended.
   program::CatalogVersion appended_version_;
   state::CatalogPosition appended_end_;
+  /// While a version is copied in several chunks: `appended_end_` before the first.
+  std::optional<state::CatalogPosition> complete_end_;
   /// Newest last.
   std::deque<Change> changes_;
   /// By change id, the scripts that did not compile, so that a retransmission cannot succeed.

@@ -3,14 +3,13 @@
 namespace firmdb::shard {
 
 protocol::HistoryMark make_history_mark(const state::ShardState& state) {
-  return {state.incarnations.get_incarnation(state.shard), state.history.end.run,
-          state.history.end.entry_count, state.clock.horizon};
+  return {state.get_disk_incarnation(), state.history.end.run, state.history.end.entry_count,
+          state.clock.horizon};
 }
 
 bool lacks_history(const state::ShardState& state,
                    const std::optional<protocol::HistoryMark>& mark) {
-  return mark && ((mark->incarnation != 0 &&
-                   mark->incarnation != state.incarnations.get_incarnation(state.shard)) ||
+  return mark && ((mark->incarnation != 0 && mark->incarnation != state.get_disk_incarnation()) ||
                   !state.history.contains({mark->run, mark->entry_count}));
 }
 

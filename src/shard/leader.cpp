@@ -73,7 +73,8 @@ void Leader::record_incarnation(const state::IncarnationRecord& record) {
 void Leader::record_peer_point(const state::PeerPointRecord& record) {
   context_.log.set_peer_point(record);
   // A successor trusts only the run that the log names.
-  if (record.point.run != context_.state.history.get_peer_point(record.shard).run) {
+  if (record.point.run != context_.state.history.get_peer_point(record.shard).run ||
+      context_.router.is_successor_unheard(record.shard)) {
     context_.log.request_entry();
   }
 }

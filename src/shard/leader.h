@@ -21,6 +21,7 @@
 #include "shard/login.h"
 #include "shard/outcome_service.h"
 #include "shard/publish_service.h"
+#include "shard/recovery_service.h"
 #include "shard/stream_service.h"
 #include "shard/table_service.h"
 #include "shard/transaction_service.h"
@@ -76,6 +77,7 @@ class Leader final : public state::StateObserver {
   MonotonicTime poll();
 
   [[nodiscard]] const participant::LockTable& get_locks() const { return conflicts_.get_locks(); }
+  RecoveryService& get_recovery() { return recovery_; }
   participant::IntentIndex& get_intents() { return intents_; }
   [[nodiscard]] const site::MemoryLimit& get_memory_limit() const { return context_.memory_limit; }
   void describe_load(protocol::StatusReply& status) const;
@@ -166,7 +168,8 @@ class Leader final : public state::StateObserver {
 
   site::LeaderContext context_;
   ProgramCache& programs_;
-  /// The catalog in use; null until the version that the term started with is compiled.
+  /// The catalog in use; null until the version that the term started with is compiled, and while
+  /// the shard is loading.
   txn::CatalogPointer catalog_;
   program::CatalogVersion initial_catalog_version_;
   ClientLink link_;
@@ -207,6 +210,8 @@ class Leader final : public state::StateObserver {
   TableService tables_{context_, link_};
   StreamService streams_{context_, link_, programs_.get_catalogs()};
   CursorService cursors_{context_, link_, catalog_};
+  RecoveryService recovery_{
+      {context_, link_, programs_, catalog_service_, arming_, voter_, coordinator_.get_decider()}};
 
   std::list<DeferredRequest> deferred_requests_;
   std::size_t deferred_bytes_ = 0;

@@ -68,7 +68,8 @@ std::size_t scale_bound(std::size_t bound, const protocol::Request& request) {
 
 void Leader::adopt_compiled_catalog() {
   const txn::CatalogCache& catalogs = programs_.get_catalogs();
-  if (catalogs.has_reached(initial_catalog_version_) && catalogs.get_latest() != catalog_) {
+  if (catalogs.has_reached(initial_catalog_version_) && catalogs.get_latest() != catalog_ &&
+      !recovery_.is_loading()) {
     catalog_ = catalogs.get_latest();
     streams_.adopt_catalog(*catalog_);
     cursors_.adopt_catalog(*catalog_);
@@ -86,9 +87,10 @@ void Leader::adopt_compiled_catalog() {
 }
 
 Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Request& request) {
-  if (!catalog_ || ((catalog_->source.version < get_min_catalog_version(request) ||
-                     !try_follow_siblings(request, context_.log)) &&
-                    context_.node.now.monotonic < find_overdue_time(request, context_))) {
+  if (!catalog_ || recovery_.is_loading() ||
+      ((catalog_->source.version < get_min_catalog_version(request) ||
+        !try_follow_siblings(request, context_.log)) &&
+       context_.node.now.monotonic < find_overdue_time(request, context_))) {
     return Handling::kDeferred;
   }
   static const program::Role kUnknownRole;

@@ -58,6 +58,7 @@ void ReplicatedShard::adopt_voters() {
 void ReplicatedShard::attach_state() {
   router_.set_incarnations(state_->incarnations);
   router_.get_histories().set_history(state_->history);
+  adopt_fences();
 }
 
 void ReplicatedShard::update_topology(Topology topology) {
@@ -146,6 +147,9 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (state_->history.rollback) {
     return true;
   }
+  if (handle_later_generation(sender.get_shard(), *envelope)) [[unlikely]] {
+    return true;
+  }
   if (!router_.accept_envelope(sender.get_shard(), *envelope)) {
     answer_rejected_envelope(sender.get_shard(), *envelope);
     return true;
@@ -156,7 +160,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope->message);
       heartbeat != nullptr && heartbeat->kind != site::HeartbeatKind::kRegular) {
     // A new site on empty disks has no incarnation at first, and its empty echo confirms nothing.
-    const state::Incarnation expected = state_->incarnations.get_incarnation(sender.get_shard());
+    const state::PeerIdentity expected = router_.get_identity(sender.get_shard());
     if (expected == 0 || envelope->sender_incarnation == expected) {
       handle_echo(sender.get_shard(), *heartbeat);
     }
@@ -177,6 +181,9 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
     if (is_for_leader) {
       record_identities(sender.get_shard(), *envelope);
     }
+  }
+  if (state_->recovery.fence_count != 0 && is_excluded_by_recovery(envelope->message)) {
+    return true;
   }
   if (is_for_leader) {
     leader_->queue_site_message(sender.get_shard(), std::move(envelope->message));
@@ -214,7 +221,7 @@ void ReplicatedShard::observe_clock(ShardId sender, const site::Envelope& envelo
 
 void ReplicatedShard::record_identities(ShardId sender, const site::Envelope& envelope) {
   if (envelope.sender_incarnation != 0) {
-    leader_->record_incarnation({sender, envelope.sender_incarnation});
+    leader_->record_incarnation({sender, state::to_incarnation(envelope.sender_incarnation)});
   }
   for (const state::IncarnationRecord& record : envelope.other_incarnations) {
     if (record.incarnation != 0 && node_.topology.contains(record.shard)) {
@@ -312,6 +319,11 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
   if (const std::optional<ReplicaIndex> successor = link_checker_.find_successor()) [[unlikely]] {
     replica_.transfer_leadership(successor, "cut_from_sites");
   }
+  if (const state::Term min_term = state_->recovery.get_fence(node_.id.get_shard()).min_term;
+      replica_.get_term() < min_term) [[unlikely]] {
+    replica_.raise_term(min_term);
+    return now.monotonic;
+  }
   versions_.send_notices();
   if (extension_.encode_records) [[unlikely]] {
     leader_->append_lazy_records(extension_.encode_records(*state_));
@@ -340,6 +352,9 @@ void ReplicatedShard::apply_entry(ByteView entry) {
               : loader_.apply_entry(*state_, entry, apply_other);
   FIRMDB_ASSERT(byte_count.has_value());
   versions_.observe_applied(state_->version);
+  if (state_->recovery.fence_count != failover_buffer_.get_fence_count()) [[unlikely]] {
+    adopt_fences();
+  }
   const bool is_new_run = state_->history.end.run != previous_run;
   needs_new_run_ = needs_new_run_ && !is_new_run;
   was_suspended_ = was_suspended_ && !is_new_run;
@@ -373,7 +388,10 @@ bool ReplicatedShard::restore_chunk(ByteView chunk) {
   return is_valid;
 }
 
-void ReplicatedShard::finish_restore() { loader_.finish_restore(*state_); }
+void ReplicatedShard::finish_restore() {
+  loader_.finish_restore(*state_);
+  adopt_fences();
+}
 
 void ReplicatedShard::begin_restore() {
   loader_.reset();

@@ -70,7 +70,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
                                          : std::nullopt;
   }
   [[nodiscard]] replication::SiteIncarnation get_site_incarnation() const override {
-    return state_->incarnations.get_incarnation(node_.id.get_shard());
+    return state_->get_disk_incarnation();
   }
   [[nodiscard]] bool has_pending_work() const override;
   [[nodiscard]] bool has_cut_link() const override { return router_.has_cut_link(); }
@@ -99,6 +99,15 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void adopt_voters();
   /// Adds the sites that have run but that the cluster file lacks, which are then unreachable.
   void complete_topology();
+
+  // shard_recovery.cpp
+  void adopt_fences();
+  /// Acts on an `envelope` that names a later generation than this replica knows, of its sender or
+  /// of this shard. Returns false for any other.
+  bool handle_later_generation(ShardId sender, const site::Envelope& envelope);
+  /// True if a recovery requires that `message` has no effect.
+  [[nodiscard]] bool is_excluded_by_recovery(const site::Message& message) const;
+  void handle_recovery_step(PeerId peer, const Login& login, const protocol::RecoveryStep& step);
 
   // shard_takeover.cpp
   Bytes make_first_entry() override;

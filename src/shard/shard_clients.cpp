@@ -109,6 +109,8 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
     handle_replica_change(peer, *login, *change);
   } else if (const auto* advance = std::get_if<protocol::AdvanceVersion>(&request)) {
     handle_version_change(peer, *login, *advance);
+  } else if (const auto* step = std::get_if<protocol::RecoveryStep>(&request)) {
+    handle_recovery_step(peer, *login, *step);
   } else {
     leader_->handle_client_request(peer, *login, request, message.size());
   }

@@ -59,6 +59,24 @@ NodeStatus::Membership describe_membership(const replication::ReplicaStatus& rep
           replica.awaited_replicas.to_vector()};
 }
 
+/// Adds why the shard does not serve, if its log says so.
+void describe_exclusion(const state::ShardState& state, protocol::StatusReply& status) {
+  if (const std::optional<state::RollbackRecord>& rollback = state.history.rollback) {
+    status.role = "rolled_back";
+    status.warnings.push_back(fmt::format(
+        "site {} has stopped serving: it was started from older copies of its files, which lack "
+        "commits that {} has seen, or `firmdb site recover` has replaced it",
+        state.shard,
+        rollback->reporter == state.shard ? "a client"
+                                          : fmt::format("site {}", rollback->reporter)));
+  }
+  if (state.recovery.is_loading) {
+    status.warnings.push_back(fmt::format(
+        "site {} is being recovered, and does not serve until `firmdb site recover` has finished",
+        state.shard));
+  }
+}
+
 }  // namespace
 
 void ReplicatedShard::Takeover::append_warnings(ShardId shard,
@@ -88,15 +106,7 @@ protocol::StatusReply ReplicatedShard::get_status() const {
                                .warnings = std::move(replica.warnings),
                                .membership = describe_membership(replica),
                                .layout_digest = configured_layout_.digest};
-  if (const std::optional<state::RollbackRecord>& rollback = state_->history.rollback) {
-    status.role = "rolled_back";
-    status.warnings.push_back(fmt::format(
-        "site {} has stopped serving: it was started from older copies of its files, which lack "
-        "commits that {} has seen",
-        node_.id.get_shard(),
-        rollback->reporter == node_.id.get_shard() ? "a client"
-                                                   : fmt::format("site {}", rollback->reporter)));
-  }
+  describe_exclusion(*state_, status);
   if (takeover_) {
     takeover_->append_warnings(node_.id.get_shard(), status.warnings);
   }

@@ -269,8 +269,12 @@ replication::FileState ReplicatedShard::get_file_state() const {
 // the point that this site knows, or shows it that it is rolled back.
 void ReplicatedShard::answer_rejected_envelope(ShardId sender, const site::Envelope& envelope) {
   const auto* heartbeat = std::get_if<site::Heartbeat>(&envelope.message);
+  // A site that was added after this one's recovery learns its generation from the echo.
+  const bool lacks_generation = state_->recovery.disk_incarnation != 0 &&
+                                state::to_generation(envelope.receiver_incarnation) == 0 &&
+                                router_.get_identity(sender) == 0;
   if (leader_ && heartbeat != nullptr && heartbeat->kind == site::HeartbeatKind::kRegular &&
-      envelope.sender_incarnation == state_->incarnations.get_incarnation(sender)) {
+      (envelope.sender_incarnation == router_.get_identity(sender) || lacks_generation)) {
     router_.send_echo(sender, site::HeartbeatKind::kEchoReply);
   }
 }

@@ -41,22 +41,30 @@ std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, By
   return records->size();
 }
 
+std::unique_ptr<state::ShardState> replay_stored_data(ShardId shard, const EngineOptions& options,
+                                                      const replication::StoredData& data) {
+  auto state = std::make_unique<state::ShardState>(shard, options);
+  StateLoader loader;
+  bool is_decoded = true;
+  data.read_checkpoint_chunks(
+      [&](ByteView chunk) { is_decoded = is_decoded && loader.restore_chunk(*state, chunk); });
+  if (!is_decoded) {
+    return nullptr;
+  }
+  loader.finish_restore(*state);
+  data.read_entries([&](ByteView entry) {
+    is_decoded = is_decoded && loader.apply_entry(*state, entry).has_value();
+  });
+  return is_decoded ? std::move(state) : nullptr;
+}
+
 state::Incarnation verify_old_data(ShardId shard, const EngineOptions& options,
                                    const replication::StoredData& data) {
-  const auto check_decoded = [](bool is_decoded) {
-    if (!is_decoded) {
-      refuse_upgrade("its files have an unknown record",
-                     "take a backup to restore into a new cluster");
-    }
-  };
-  const auto state = std::make_unique<state::ShardState>(shard, options);
-  StateLoader loader;
-  data.read_checkpoint_chunks(
-      [&](ByteView chunk) { check_decoded(loader.restore_chunk(*state, chunk)); });
-  loader.finish_restore(*state);
-  data.read_entries(
-      [&](ByteView entry) { check_decoded(loader.apply_entry(*state, entry).has_value()); });
-
+  const std::unique_ptr<state::ShardState> state = replay_stored_data(shard, options, data);
+  if (!state) {
+    refuse_upgrade("its files have an unknown record",
+                   "take a backup to restore into a new cluster");
+  }
   const auto catalog = sql::load_changes(nullptr, Bytes(state->catalog.share_changes(0)), true);
   if (const auto* error = std::get_if<Error>(&catalog)) {
     refuse_upgrade("this build cannot compile a definition in its files: " + error->message,
@@ -64,8 +72,7 @@ state::Incarnation verify_old_data(ShardId shard, const EngineOptions& options,
   }
   // If these entries are uncommitted, a site that replaced them treats this disk as foreign. That
   // is safe, and needs a failover during the site's very first log write.
-  return lacks_incarnation(*state) ? state::kUpgradedIncarnation
-                                   : state->incarnations.get_incarnation(shard);
+  return lacks_incarnation(*state) ? state::kUpgradedIncarnation : state->get_disk_incarnation();
 }
 
 // A leader logs the incarnation in its first entry with a horizon, except in data format 2.

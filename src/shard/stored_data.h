@@ -24,6 +24,10 @@ class StateLoader {
   Bytes decompressed_entry_;
 };
 
+/// Returns nullptr if `data` has an unknown record.
+std::unique_ptr<state::ShardState> replay_stored_data(ShardId shard, const EngineOptions& options,
+                                                      const replication::StoredData& data);
+
 /// Replays `data` of an earlier format and compiles its catalog. Throws std::runtime_error if this
 /// build could not serve it. Returns the incarnation of `shard` that it has or will get, or 0.
 state::Incarnation verify_old_data(ShardId shard, const EngineOptions& options,

@@ -33,6 +33,7 @@ Bytes FailoverBuffer::encode_records(ShardId own_shard, MonotonicTime now, bool 
     encode_alternative<state::Record>(records, state::TimeGapRecord{});
   }
   state::ClockRecord clock;
+  ByteWriter buffered;
   for (Entry& entry : entries_) {
     const auto* resolve = std::get_if<Resolve>(&entry.message);
     const auto* ballot = std::get_if<BallotMessage>(&entry.message);
@@ -41,14 +42,18 @@ Bytes FailoverBuffer::encode_records(ShardId own_shard, MonotonicTime now, bool 
         (resolve != nullptr || (ballot != nullptr && ballot->request.block.home != own_shard &&
                                 !ballot->request.is_commit_proposal()));
     if (entry.is_encoded && resolve != nullptr) {
-      encode_alternative<state::Record>(records, resolve->resolution);
+      encode_alternative<state::Record>(buffered, resolve->resolution);
       // Invariant: every later vote proposes above a commit timestamp in the log.
       clock.ceiling =
           std::max(clock.ceiling, resolve->resolution.commit_timestamp.value_or(Timestamp{}));
     } else if (entry.is_encoded) {
-      encode_alternative<state::Record>(records,
+      encode_alternative<state::Record>(buffered,
                                         state::BallotRecord{ballot->request, entry.sender});
     }
+  }
+  if (!buffered.empty()) {
+    encode_alternative<state::Record>(records,
+                                      state::BufferedRecords{fence_count_, buffered.get_view()});
   }
   if (records.empty()) {
     return {};

@@ -20,6 +20,13 @@ class FailoverBuffer {
     bool is_encoded = false;
   };
 
+  /// Empties the buffer, whose messages may be from a shard that is now fenced. `fence_count` is as
+  /// in state::RecoveryState.
+  void adopt_fences(std::uint64_t fence_count) {
+    entries_.clear();
+    fence_count_ = fence_count;
+  }
+  [[nodiscard]] std::uint64_t get_fence_count() const { return fence_count_; }
   /// Ignores a message that is no part of recovery. Beyond kCapacity, drops the oldest entry.
   void add_entry(Entry entry);
   /// Returns a log entry with the decisions, and the ballot steps for `own_shard` as a witness,
@@ -32,6 +39,7 @@ class FailoverBuffer {
 
  private:
   std::deque<Entry> entries_;
+  std::uint64_t fence_count_ = 0;
 };
 
 }  // namespace firmdb::site

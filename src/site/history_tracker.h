@@ -10,6 +10,7 @@ class HistoryTracker {
  public:
   /// Every `shard` argument must be below `site_count`.
   void add_peer(ShardId shard) { peers_.extend_to(shard); }
+  void forget_peer(ShardId shard) { peers_[shard] = {}; }
   /// `history` is part of the applied state, and must stay valid until the next call.
   void set_history(const state::SiteHistory& history) { history_ = &history; }
   /// Call when this replica starts to serve as leader. Returns the points that its log lacks.
@@ -18,7 +19,10 @@ class HistoryTracker {
   [[nodiscard]] state::HistoryPoint get_own_point() const { return history_->end; }
   /// The newest point of `shard` that this replica has heard or applied.
   [[nodiscard]] state::HistoryPoint get_peer_point(ShardId shard) const;
-  /// The same, but of a logged run, because an echo tells `shard` to omit its ancestors.
+  [[nodiscard]] bool has_logged_point(ShardId shard) const {
+    return history_->get_peer_point(shard).entry_count != 0;
+  }
+  /// get_peer_point(), but of a logged run, because an echo tells `shard` to omit its ancestors.
   [[nodiscard]] state::HistoryPoint make_echo(ShardId shard) const;
   /// Own points of earlier runs; none if `shard` is known to have accepted the current run.
   [[nodiscard]] state::HistoryPoints list_ancestors(ShardId shard) const;

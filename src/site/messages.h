@@ -184,6 +184,8 @@ struct Prepare {
   SlotMask predicted_slots = 0;
   /// NodeContext::role_version of home.
   program::CatalogVersion role_version = 0;
+  /// As in state::SharedVoteRecord. Empty for home itself.
+  Bytes participants;
 };
 
 /// For a block of one. The site proposes the locked timestamp, if it still has the reader's locks.
@@ -434,8 +436,8 @@ struct Envelope {
   /// The term that the sender leads, or 0.
   state::Term term{};
   /// These two are from the sender's log.
-  state::Incarnation sender_incarnation = 0;
-  state::Incarnation receiver_incarnation = 0;
+  state::PeerIdentity sender_incarnation = 0;
+  state::PeerIdentity receiver_incarnation = 0;
   /// Of site 0, which identifies the cluster, and of the home of the message's block.
   state::IncarnationRecords other_incarnations;
   /// The end of the sender's applied log, and its HistoryTracker::list_ancestors().

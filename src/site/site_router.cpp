@@ -39,6 +39,20 @@ void SiteRouter::adopt_topology() {
   next_heartbeat_at_ = {};
 }
 
+constinit const state::RecoveryState SiteRouter::kNoRecovery;
+
+void SiteRouter::adopt_fences(const state::RecoveryState& recovery) {
+  recovery_ = &recovery;
+  for (const ShardId shard : recovery.fences.list_shards()) {
+    const state::Generation generation = recovery.get_generation(shard);
+    if (peers_.contains(shard) && std::exchange(generations_[shard], generation) != generation) {
+      peers_[shard].term = {};
+      peers_[shard].voters = {};
+      histories_.forget_peer(shard);
+    }
+  }
+}
+
 void SiteRouter::set_own_term(state::Term term) {
   own_term_ = term;
   node_.policy = {};
@@ -141,8 +155,12 @@ void SiteRouter::add_contact(ShardId shard) {
 
 // A replica that is catching up knows no incarnation yet, but every leader has its predecessors'.
 bool SiteRouter::check_incarnations(ShardId sender, const Envelope& envelope) {
-  const state::Incarnation own = get_incarnation(node_.id.get_shard());
-  const state::Incarnation expected = get_incarnation(sender);
+  const state::PeerIdentity own = get_identity(node_.id.get_shard());
+  const state::PeerIdentity expected = get_identity(sender);
+  // Invariant: a successor handles no message that may have been meant for an earlier generation.
+  if (envelope.receiver_incarnation == 0 && state::to_generation(own) != 0) [[unlikely]] {
+    return false;
+  }
   const bool is_for_other =
       envelope.receiver_incarnation != 0 && envelope.receiver_incarnation != own;
   const bool is_from_other = expected != 0 && envelope.sender_incarnation != expected &&
@@ -305,6 +323,11 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
   const MonotonicTime now = node_.now.monotonic;
   if (now < get_heartbeat_time()) {
     return next_heartbeat_at_;
+  }
+  if (recovery_->is_loading) [[unlikely]] {
+    // The other shards then treat this one as unreachable.
+    announced_level_ = node_.policy.remote_level;
+    return next_heartbeat_at_ = now + kHeartbeatInterval;
   }
   announced_level_ = own.admission_level = node_.policy.remote_level;
   near_deadline_count_ = redundant_count_ = 0;
@@ -537,7 +560,7 @@ void SiteRouter::describe_peers(protocol::StatusReply& status) const {
     if (node_.now.monotonic - time < 3 * kProbeInterval) {
       status.warnings.push_back(fmt::format(
           "site {} is ignored: it and this site know different incarnations of site {}, "
-          "which has started on empty disks",
+          "which has started on empty disks and needs `firmdb site recover`",
           shards.first, shards.second));
     }
   }

@@ -38,6 +38,15 @@ class SiteRouter {
   void adopt_topology();
   /// `table` is part of the applied state, and must stay valid until the next call.
   void set_incarnations(const state::IncarnationTable& table) { incarnations_ = &table; }
+  /// The same for `recovery`. Call it again when its fences change.
+  void adopt_fences(const state::RecoveryState& recovery);
+  [[nodiscard]] state::PeerIdentity get_identity(ShardId shard) const {
+    return state::make_identity(get_incarnation(shard), recovery_->get_generation(shard));
+  }
+  /// True if `shard` is fenced, and the applied log has no point of its successor.
+  [[nodiscard]] bool is_successor_unheard(ShardId shard) const {
+    return recovery_->get_generation(shard) != 0 && !histories_.has_logged_point(shard);
+  }
   HistoryTracker& get_histories() { return histories_; }
   /// `term` is the term that this node leads, or 0.
   void set_own_term(state::Term term);
@@ -76,7 +85,7 @@ class SiteRouter {
   template <typename Body>
   void relay_message(ShardId shard, const Body& body, Priority priority = kCompletionPriority,
                      std::uint64_t deduplication_key = kContentKey) {
-    if (peers_.contains(shard)) {
+    if (may_send<Body>(shard)) {
       encode_envelope(shard, body);
       relay_envelope(shard, priority, qualify_key(deduplication_key));
     }
@@ -152,6 +161,10 @@ class SiteRouter {
   bool prepare_standby_contact(ShardId shard);
   /// If false, a message to `shard` may go to a former leader.
   [[nodiscard]] bool has_heard_recently(ShardId shard) const;
+  /// True if a leader of the current generation of `shard` has responded, and still does.
+  [[nodiscard]] bool is_leader_heard(ShardId shard) const {
+    return has_heard_recently(shard) && is_reachable(shard) && peers_[shard].term != state::Term{};
+  }
   /// The unexplained silence at which has_heard_recently() becomes false.
   static constexpr Duration kMaxLiveSilence = std::chrono::milliseconds(25);
   /// The time since the last message from the leader of `shard`.
@@ -242,6 +255,13 @@ class SiteRouter {
     return incarnations_ != nullptr ? incarnations_->get_incarnation(shard) : 0;
   }
 
+  /// Invariant: no successor accepts a proposal that its recovery may abort.
+  template <typename Body>
+  [[nodiscard]] bool may_send(ShardId shard) const {
+    return peers_.contains(shard) &&
+           !(std::is_same_v<Body, BallotMessage> && is_successor_unheard(shard));
+  }
+
   bool check_incarnations(ShardId sender, const Envelope& envelope);
   /// For a site with kUpgradedIncarnation: from which site on none has had data of format 2.
   [[nodiscard]] std::optional<ShardId> find_first_added_site() const;
@@ -279,8 +299,8 @@ class SiteRouter {
     envelope_.clear();
     encode_to(envelope_, Channel::kSite);
     encode_to(envelope_, own_term_);
-    encode_to(envelope_, get_incarnation(node_.id.get_shard()));
-    encode_to(envelope_, get_incarnation(receiver));
+    encode_to(envelope_, get_identity(node_.id.get_shard()));
+    encode_to(envelope_, get_identity(receiver));
     encode_to(envelope_, list_other_incarnations(receiver, body));
     encode_to(envelope_, histories_.get_own_point());
     encode_to(envelope_, histories_.list_ancestors(receiver));
@@ -295,7 +315,7 @@ class SiteRouter {
                      bool is_for_all_replicas, bool is_completion) {
     if (shard == node_.id.get_shard()) {
       local_messages_.emplace_back(std::forward<Body>(body));
-    } else if (peers_.contains(shard)) {
+    } else if (may_send<std::remove_cvref_t<Body>>(shard)) {
       encode_envelope(shard, body);
       send_envelope(shard, options, is_for_all_replicas, is_completion);
     }
@@ -341,8 +361,13 @@ class SiteRouter {
   void send_to_relays(const state::ShardList& relays, ShardId destination, Relayed relayed);
   void forward_relayed(const Relayed& relayed);
 
+  static constinit const state::RecoveryState kNoRecovery;
+
   NodeContext& node_;
   const state::IncarnationTable* incarnations_ = nullptr;
+  const state::RecoveryState* recovery_ = &kNoRecovery;
+  /// Those of the last adopt_fences().
+  absl::btree_map<ShardId, state::Generation> generations_;
   /// When check_incarnations() last found a conflict, by sender and the site that it concerns.
   absl::btree_map<std::pair<ShardId, ShardId>, MonotonicTime> conflict_times_;
   /// When a sender last had another shard count for this site.

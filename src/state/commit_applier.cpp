@@ -36,6 +36,7 @@ void complete_commits(ApplyContext& context, const HomeBlock& block, SlotMask sl
                       const CommitValue& value, const CommitRecord* record) {
   // Every later leader must order the children after a commit that recovery chose.
   context.state.clock.ceiling = std::max(context.state.clock.ceiling, value.timestamp);
+  context.state.ledger.add_home_commit(block, slots, value.timestamp);
   absl::InlinedVector<HomeSlot, kTypicalSlotCount> committed;
   const CommitRecord commit = record != nullptr ? *record : CommitRecord{.value = value};
   SlotMask returning_slots = 0;
@@ -109,6 +110,9 @@ void apply_record(ApplyContext& context, const ResolveRecord& record) {
          context.state.votes.list_children({record.block, record.slots})) {
       erase_key(context.state.expected_firings, child.id);
     }
+  }
+  if (record.commit_timestamp && record.block.home != context.state.shard) {
+    context.state.ledger.add_outcome({record.block, record.slots}, *record.commit_timestamp);
   }
   context.state.votes.apply_resolution(record);
   context.observer.on_resolution_logged(record);

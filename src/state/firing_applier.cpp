@@ -23,7 +23,7 @@ void mark_shadow_verdict(Verdict& verdict, const Completion& completion) {
 
 const Firing& store_firing(ApplyContext& context, Firing firing) {
   if (const ShardId home = get_home_shard(firing.id); home != context.state.shard) {
-    firing.handoff_sequence = context.state.handoff_channels[home].sent_count++;
+    firing.handoff_sequence = context.state.get_handoff_channel(home).sent_count++;
   }
   Firing& stored = context.state.firings.find_or_insert(firing.id);
   stored = std::move(firing);
@@ -161,8 +161,8 @@ void apply_record(ApplyContext& context, FinishRecord& record) {
 // Invariant (P4): the parent's vote precedes the handoff in this log, and only the handoff or the
 // parent's abort removes an expected firing. So a refused child never starts.
 void apply_record(ApplyContext& context, HandoffRecord& record) {
-  if (!context.state.handoff_channels[record.source].mark_received(
-          record.firing.handoff_sequence)) {
+  if (!context.state.get_handoff_channel(record.source)
+           .mark_received(record.firing.handoff_sequence)) {
     return;
   }
   ExpectedFiring* expected = context.state.expected_firings.find(record.firing.id);

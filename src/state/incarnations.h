@@ -14,7 +14,7 @@ namespace firmdb::state {
 /// 0 is unknown.
 using Incarnation = std::uint32_t;
 
-/// The first record of a site is final.
+/// The first record of a site is final, unless a ShardFence replaces it.
 struct IncarnationRecord {
   ShardId shard{};
   Incarnation incarnation = 0;

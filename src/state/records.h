@@ -11,12 +11,13 @@
 #include "state/episode_records.h"
 #include "state/firing_records.h"
 #include "state/reading_records.h"
+#include "state/recovery_records.h"
 #include "state/site_records.h"
 #include "state/stream_records.h"
 
 namespace firmdb::state {
 
 using Record = boost::mp11::mp_append<ReadingRecords, EpisodeRecords, CommitRecords, FiringRecords,
-                                      StreamRecords, CatalogRecords, SiteRecords>;
+                                      StreamRecords, CatalogRecords, SiteRecords, RecoveryRecords>;
 
 }  // namespace firmdb::state

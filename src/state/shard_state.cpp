@@ -16,6 +16,9 @@ void prefetch_record(ShardState& state, const Record& record, PrefetchStage stag
       boost::hana::overload(
           [&](const EpisodeRecord& body) { state.episodes.prefetch(body.key, stage); },
           [&](const VoteRecord& body) { state.votes.get_map().prefetch(body.header.id, stage); },
+          [&](const SharedVoteRecord& body) {
+            state.votes.get_map().prefetch(body.vote.header.id, stage);
+          },
           [&](const ResolveRecord& body) { state.votes.get_map().prefetch(body.block, stage); },
           [&](const CommitRecord& body) { state.home_blocks.prefetch(body.block, stage); },
           [&](const FinishRecord& body) { state.firings.prefetch(body.id, stage); },
@@ -55,6 +58,7 @@ bool HandoffChannel::mark_received(std::uint64_t sequence) {
 ShardState::ShardState(ShardId own_shard, const EngineOptions& options)
     : shard(own_shard),
       changes(options.change_retention_bytes),
+      ledger(options.ledger_retention_bytes, watermarks),
       outcomes(options.outcome_retention_bytes) {
   changes.set_eviction_handler(
       [this](const RecordBlock& block) { hold_evicted_block(*this, false, block); });
@@ -94,6 +98,15 @@ void ShardState::apply_records(ByteView encoded, StateObserver& observer,
       }
     }
   }
+}
+
+HandoffChannel& ShardState::get_handoff_channel(ShardId peer) {
+  HandoffChannel& channel = handoff_channels[peer];
+  if (const std::uint64_t first = get_first_handoff_sequence(peer); channel.sent_count < first)
+      [[unlikely]] {
+    channel = {first, first};
+  }
+  return channel;
 }
 
 void ShardState::load_episodes(ByteView key, RowEpisodes row) {

@@ -12,6 +12,7 @@
 #include "state/arming_store.h"
 #include "state/boot_table.h"
 #include "state/catalog_log.h"
+#include "state/commit_ledger.h"
 #include "state/decided_blocks.h"
 #include "state/episodes.h"
 #include "state/event_store.h"
@@ -105,6 +106,17 @@ struct ShardState {
   void collect_episodes(std::size_t slot_count);
   void set_stream_origins(const StreamOriginRecord& origins);
   void renumber_streams(const StreamOriginRecord& origins);
+  /// That of this shard's files, which its replicas and clients compare.
+  [[nodiscard]] Incarnation get_disk_incarnation() const {
+    return recovery.disk_incarnation != 0 ? recovery.disk_incarnation
+                                          : incarnations.get_incarnation(shard);
+  }
+  /// Above the sequences of the handoffs that either shard's earlier generations have exchanged.
+  [[nodiscard]] std::uint64_t get_first_handoff_sequence(ShardId peer) const {
+    return std::uint64_t{std::max(recovery.get_generation(shard), recovery.get_generation(peer))}
+           << 44U;
+  }
+  HandoffChannel& get_handoff_channel(ShardId peer);
   HeldRecords& get_held(bool is_outcomes) { return is_outcomes ? held_outcomes : held_changes; }
   [[nodiscard]] const HeldRecords& get_held(bool is_outcomes) const {
     return is_outcomes ? held_outcomes : held_changes;
@@ -114,6 +126,7 @@ struct ShardState {
   VersionRecord version;
   DigestChecker digests;
   IncarnationTable incarnations;
+  RecoveryState recovery;
   SiteHistory history;
   ClockRecord clock;
   BootTable boot;
@@ -132,6 +145,7 @@ struct ShardState {
   StableMap<BlockId, AwaitedResults> awaited_results;
   BlockMap<WitnessedBlock> witnessed_blocks;
   WatermarkTable watermarks;
+  CommitLedger ledger;
   /// Firings without an outcome, and those whose handoff is not done.
   FiringStore firings;
   StableMap<TransactionId, ExpectedFiring> expected_firings;

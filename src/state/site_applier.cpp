@@ -54,7 +54,10 @@ void apply_record(ApplyContext& context, const RetentionRecord& record) {
 }
 
 void apply_record(ApplyContext& context, const PeerPointRecord& record) {
-  context.state.history.apply_record(record);
+  // The leader may have heard it just before a fence.
+  if (record.point.term >= context.state.recovery.get_fence(record.shard).min_term) {
+    context.state.history.apply_record(record);
+  }
 }
 
 void apply_record(ApplyContext& context, const BranchRecord& record) {

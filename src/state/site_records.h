@@ -73,7 +73,7 @@ struct DigestRecord {
   bool starts_pass = false;
 };
 
-/// New tags: 114 to 124. sim/next_version uses 127.
+/// New tags: 114 to 116. sim/next_version uses 127.
 using SiteRecords =
     TaggedVariant<Tagged<0, ClockRecord>, Tagged<27, IncarnationRecord>, Tagged<28, RunRecord>,
                   Tagged<30, RollbackRecord>, Tagged<33, RestoreRecord>,

@@ -20,6 +20,8 @@ struct ItemLoader {
 
   void operator()(const ClockItem& item) const {
     state.clock = item.clock;
+    // A snapshot of an earlier format has no ledger.
+    state.ledger.set_start(item.clock.ceiling);
     state.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
   }
   void operator()(const VersionRecord& item) const { state.version = item; }
@@ -27,6 +29,11 @@ struct ItemLoader {
     state.rows.sensors.expire_readings(item.newest_expired_version);
   }
   void operator()(IncarnationTable& item) const { state.incarnations = std::move(item); }
+  void operator()(RecoveryState& item) const { state.recovery = std::move(item); }
+  void operator()(MapItem<ShardId, LedgerChunk>& item) const {
+    state.ledger.restore_chunk(item.key, std::move(item.value));
+  }
+  void operator()(LedgerCoverage& item) const { state.ledger.restore_coverage(std::move(item)); }
   void operator()(SiteHistory& item) const { state.history = std::move(item); }
   void operator()(CatalogChunk& item) const { state.apply_catalog_chunk(std::move(item)); }
   void operator()(const StreamOriginRecord& item) const { state.set_stream_origins(item); }
@@ -349,6 +356,8 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_item(ClockItem{state.clock, state.outcomes.newest_evicted_deadline});
   add_item(TimeGapItem{state.rows.sensors.get_newest_expired_version()});
   add_item(StreamOriginRecord{state.changes.get_origin(), state.outcomes.records.get_origin()});
+  // It comes first, so that get_disk_incarnation() is never wrong during a restore.
+  add_item(state.recovery);
   add_item(state.incarnations);
   add_item(state.history);
   for (const BootRecord& record : state.boot.records) {
@@ -398,6 +407,10 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_shared<BlockItem>(false, state.changes.share_blocks());
   add_shared<BlockItem>(true, state.outcomes.records.share_blocks());
   add_shared<LateOutcomesItem>(std::monostate(), state.outcomes.late_records.share_blocks());
+  add_item(state.ledger.get_coverage());
+  for (const ShardId peer : state.ledger.list_peers()) {
+    add_shared<MapItem<ShardId, LedgerChunk>>(peer, state.ledger.share_chunks(peer));
+  }
   add_cursors(state);
   add_events(state.events);
   add_client_state(state);

@@ -106,6 +106,9 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<114, IncarnationTable>,                       //
                               Tagged<115, SiteHistory>,                            //
                               Tagged<116, RowGroupItem>,                           //
+                              Tagged<120, RecoveryState>,                          //
+                              Tagged<121, MapItem<ShardId, LedgerChunk>>,          //
+                              Tagged<122, LedgerCoverage>,                         //
                               Tagged<126, VersionRecord>                           //
                               >;
 

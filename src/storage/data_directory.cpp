@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <regex>
 #include <span>
 
 namespace firmdb::storage {
@@ -148,6 +149,18 @@ File open_data_directory(const FileLogStoreOptions& options) {
   }
   throw std::runtime_error(fmt::format("its IDENTITY file says [{}], but this node is [{}]", stored,
                                        format_identity(options)));
+}
+
+ShardId read_identity_shard(const FileLogStoreOptions& options) {
+  const std::string line = read_first_line(options);
+  const std::regex pattern(R"(^FirmDB format (\d{1,4}),.*", site (\d{1,4})(?:, shard (\d{1,2}))?)");
+  std::smatch match;
+  if (!std::regex_search(line, match, pattern) || std::stoi(match[1]) < kOldestFormatVersion ||
+      std::stoi(match[1]) > kFormatVersion) {
+    throw std::runtime_error("it has no IDENTITY file of a format that this build reads");
+  }
+  return make_shard_id(static_cast<SiteId>(std::stoi(match[2])),
+                       static_cast<ShardIndex>(match[3].matched ? std::stoi(match[3]) : 0));
 }
 
 ReplicaIndex read_first_replica_count(const FileLogStoreOptions& options) {

@@ -330,4 +330,34 @@ std::variant<std::unique_ptr<FileLogStore>, std::string> open_file_log_store(
   }
 }
 
+std::string read_data_directory(
+    const std::filesystem::path& directory,
+    const std::function<void(ShardId, const replication::StoredData&, LogPosition)>& visit) {
+  try {
+    const FileLogStoreOptions options{.directory = directory, .wake_event_loop = [] {}};
+    const ShardId shard = read_identity_shard(options);
+    File lock = File::open_directory(directory);
+    if (!lock.try_lock()) {
+      throw std::runtime_error("it is locked by another process: stop its node");
+    }
+    StoreSignals signals(options.wake_event_loop);
+    WorkerThread background("firmdb-storage", signals);
+    SegmentSet segments(directory, options.segment_bytes, background);
+    const CheckpointScan checkpoints = scan_checkpoints(directory);
+    LogPosition end = checkpoints.latest.header.info.position;
+    const LogScan scan = scan_log(directory, end, segments);
+    if (has_gap(scan.log, checkpoints)) {
+      throw std::runtime_error(describe_corruption(scan, checkpoints));
+    }
+    if (!scan.log.entry_terms.empty() && scan.log.continues_checkpoint(end)) {
+      end = {scan.log.entry_terms.back(), scan.log.first_index + (scan.log.entry_terms.size() - 1)};
+    }
+    visit(shard, make_stored_data(checkpoints.latest, scan.log, segments), end);
+    return describe_corruption(scan, checkpoints);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("cannot use data directory {}: {}", directory.string(), error.what()));
+  }
+}
+
 }  // namespace firmdb::storage

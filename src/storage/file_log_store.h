@@ -6,6 +6,7 @@
 // what a power loss would, except that it does not tear the write in progress.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
@@ -79,5 +80,12 @@ class FileLogStore : public replication::LogStore {
 /// the log and the checkpoint.
 std::variant<std::unique_ptr<FileLogStore>, std::string> open_file_log_store(
     const FileLogStoreOptions& options);
+
+/// Passes the shard, the data and the last position of a stopped replica's `directory` to `visit`.
+/// Changes no file. Returns the corruption at which the log ends, or an empty string. Throws
+/// std::runtime_error.
+std::string read_data_directory(const std::filesystem::path& directory,
+                                const std::function<void(ShardId, const replication::StoredData&,
+                                                         replication::LogPosition)>& visit);
 
 }  // namespace firmdb::storage

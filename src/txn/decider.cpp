@@ -127,8 +127,14 @@ void Decider::seal_block(OpenBlock& block) {
   std::erase(unsealed_blocks_, &block);
   block.is_sealed = true;
   state::BlockRecord record{block.header, {}, block.home_slots};
-  for (Participant& participant : block.participants) {
+  for (const Participant& participant : block.participants) {
     record.participants.push_back({participant.shard, participant.prepare.slots});
+  }
+  const ByteView participants = encode_temporary(record.participants, scratch_);
+  for (Participant& participant : block.participants) {
+    if (participant.shard != port_.get_shard()) {
+      participant.prepare.participants = participants;
+    }
     participant.prepare.clock = port_.log.get_clock();
     participant.prepare.role_version = port_.node.role_version;
     send_prepare(block, participant);

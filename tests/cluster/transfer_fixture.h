@@ -30,9 +30,9 @@ class TransferFixture : public ClusterFixture {
   /// The transfers of the stopped loads.
   [[nodiscard]] const std::vector<TransferRecord>& get_records() const { return records_; }
 
- private:
   std::vector<Row> scan_site(SiteId site, const std::string& table);
 
+ private:
   std::map<SiteId, TransferLoad> loads_;
   std::int64_t started_load_count_ = 0;
   std::vector<TransferRecord> records_;

@@ -1,4 +1,5 @@
 // Shards whose replicas have this version and that of sim/next_version.
+#include "sim/faults/recovery_operator.h"
 #include "sim/next_version/next_shard.h"
 #include "tests/engine/engine_fixture.h"
 
@@ -82,6 +83,20 @@ TEST_F(UpgradeTest, VersionSurvivesCheckpointsAndPowerLoss) {
   faults.cut_power(cluster.list_replicas(0), 1ms);
   run_for(1s);
   commit_calls(1);
+  EXPECT_EQ(get_leader(0).get_shard().get_status().versions.active, kNextVersion);
+}
+
+TEST_F(UpgradeTest, RecoveredSiteHasTheVersionOfTheOthers) {
+  finalize_upgrade();
+  for (Node* node : cluster.list_replicas(0)) {
+    faults.replace_disk(*node, {}, 200ms);
+  }
+  run_for(400ms);
+  SimulatedEnvironment environment(cluster, std::nullopt);
+  recovery::RecoveryOptions options = make_recovery_options(cluster, {0});
+  options.on_report = [](const recovery::LossReport&) {};
+  recovery::RowSource source;
+  recover_sites(environment, options, source);
   EXPECT_EQ(get_leader(0).get_shard().get_status().versions.active, kNextVersion);
 }
 

@@ -50,6 +50,10 @@ class EchoClient : public Client {
   void mark_restored(SiteId, Timestamp, Callback<std::optional<Error>> callback) override {
     callback(Error{});
   }
+  void run_recovery_step(SiteId, ShardIndex, std::string,
+                         Callback<Result<std::string>> callback) override {
+    callback(Error{});
+  }
   void restore_episodes(SiteId, std::vector<Row>,
                         Callback<std::optional<Error>> callback) override {
     callback(Error{});

@@ -42,15 +42,16 @@ TEST(AvailableMemoryTest, NodesOfAHostShareItsMemoryButNotTheirAddressSpace) {
   config::ClusterConfig config = config::make_local_config({2, 3});
   config.get_replica({1, 0}).address.host = "other";
   config.get_replica({1, 1}).address.host = "other";
-  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}), 264 * kMiB);
+  EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}),
+            864 * kMiB * 3 / 10);
   EXPECT_EQ(derive_row_memory_limit(config, {1, 0}, {4096 * kMiB, kUnlimited}),
-            1904 * kMiB * 3 / 10);
+            1888 * kMiB * 3 / 10);
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, 1024 * kMiB}),
-            624 * kMiB * 3 / 10);
+            608 * kMiB * 3 / 10);
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {512 * kMiB, kUnlimited}), 8 * kMiB);
   config.engine.event_log_criticality = 12;
   EXPECT_EQ(derive_row_memory_limit(config, {0, 0}, {4096 * kMiB, kUnlimited}),
-            816 * kMiB * 3 / 10);
+            800 * kMiB * 3 / 10);
 }
 
 }  // namespace

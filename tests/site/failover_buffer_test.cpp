@@ -31,6 +31,12 @@ class FailoverBufferTest : public testing::Test {
                                          : state::decompress_entry(entry, buffer).value());
          !reader.is_at_end();) {
       decode_from(reader, records.emplace_back());
+      if (const auto* const buffered = std::get_if<state::BufferedRecords>(&records.back())) {
+        ByteReader inner(buffered->records);
+        for (records.pop_back(); !inner.is_at_end();) {
+          decode_from(inner, records.emplace_back());
+        }
+      }
     }
     return records;
   }

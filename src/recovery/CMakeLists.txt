@@ -1,0 +1,1 @@
+firmdb_add_library(recovery firmdb_backup firmdb_shard)

@@ -1,0 +1,40 @@
+// What a recovery loses: docs/site-recovery.md#the-report.
+#pragma once
+
+#include <span>
+
+#include "recovery/row_source.h"
+
+namespace firmdb::recovery {
+
+struct LostCommit {
+  TransactionId transaction;
+  Timestamp timestamp{};
+  /// The written shards that lack its writes, and those that keep them.
+  state::ShardList lacking_shards;
+  state::ShardList keeping_shards;
+};
+
+struct LossReport {
+  /// By lost shard: its commits after this timestamp are lost, unless the source has them.
+  absl::btree_map<ShardId, Timestamp> source_timestamps;
+  /// Those that the ledgers have, in timestamp order.
+  std::vector<LostCommit> commits;
+  /// Aborted everywhere, although their lost deciders may have reported a commit.
+  std::vector<TransactionId> discarded_transactions;
+  /// `commits` may lack those up to this timestamp.
+  Timestamp coverage_start{};
+  std::vector<std::string> warnings;
+
+  [[nodiscard]] bool is_complete() const;
+};
+
+/// `survivors` has the ledgers of all shards but `lost_shards`. Transactions above `max_timestamp`
+/// are of the successors.
+LossReport make_loss_report(std::span<const ShardId> lost_shards, const CommitIndex& survivors,
+                            const RowSource& source, const RowSource::OutcomeFinder& find_outcome,
+                            Timestamp max_timestamp);
+
+std::string format_report(const LossReport& report);
+
+}  // namespace firmdb::recovery

@@ -1,0 +1,209 @@
+#include "recovery/site_recovery.h"
+
+#include <fmt/ranges.h>
+
+#include "recovery/recovery_plan.h"
+#include "recovery/settlement.h"
+
+namespace firmdb::recovery {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
+/// A large catalog takes seconds to copy and compile.
+constexpr int kMaxPollCount = std::chrono::minutes(5) / kPollInterval;
+constexpr std::size_t kLoadStepBytes = std::size_t{32} << 10U;
+constexpr std::size_t kParallelLoadStepCount = 32;
+constexpr std::uint64_t kRowsPerProgressLine = 500'000;
+
+class SiteRecovery {
+ public:
+  SiteRecovery(Environment& environment, const RecoveryOptions& options, RowSource& source)
+      : environment_(environment),
+        options_(options),
+        source_(source),
+        lost_shards_(select_shards(options, true)),
+        survivors_(select_shards(options, false)),
+        caller_(environment, lost_shards_) {}
+
+  void run_to_completion() {
+    check_lost_sites(options_);
+    surveys_ = caller_.run_step(survivors_, state::SurveyStep{});
+    ClusterView cluster = make_cluster_view(options_, lost_shards_, surveys_);
+    // A site that is heard is either not lost, or already recovered.
+    if (!options_.is_dry_run || find_heard_shard(surveys_)) {
+      successors_ = caller_.run_step(lost_shards_, state::SurveyStep{});
+      fences_ = plan_fences(cluster, surveys_, successors_, source_.describe_source());
+      caller_.set_fence(fences_.front().generation, fences_.front().digest);
+    }
+    // Invariant: a repeated command derives the same rows, although the successors are heard.
+    for (const state::ShardFence& fence : fences_) {
+      cluster.heard_terms[fence.shard] = get_heard_term(fence);
+    }
+    warnings_ = source_.attach_cluster(cluster);
+    if (!options_.is_dry_run) {
+      // An adoption follows the settlement.
+      if (!find_recovery_timestamp()) {
+        fence_and_settle();
+      }
+      adopt_successors();
+    }
+    report_losses();
+    if (!options_.is_dry_run) {
+      copy_catalog();
+      load_rows();
+      caller_.run_step(lost_shards_, state::AdmissionRecord{});
+      check_fences(caller_.run_step(survivors_, state::SurveyStep{}));
+      print_progress("Site {} serves again.", fmt::join(options_.lost_sites, ", "));
+    }
+  }
+
+ private:
+  template <typename... Arguments>
+  void print_progress(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    environment_.print_progress(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  /// Set once a successor is adopted.
+  [[nodiscard]] std::optional<Timestamp> find_recovery_timestamp() const {
+    for (const auto& [shard, survey] : successors_) {
+      if (survey.recovery.disk_incarnation != 0) {
+        return survey.recovery.recovered_at;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void report_losses() {
+    const std::optional<Timestamp> recovered_at = find_recovery_timestamp();
+    Settlement settlement(environment_, caller_, lost_shards_, surveys_, source_);
+    LossReport report = settlement.make_report(recovered_at);
+    report.warnings = warnings_;
+    options_.on_report(report);
+  }
+
+  /// `surveys` must have the fences of this recovery.
+  void check_fences(const Surveys& surveys) const {
+    for (const auto& [shard, survey] : surveys) {
+      for (const state::ShardFence& fence : fences_) {
+        const state::ShardFence logged = survey.recovery.get_fence(fence.shard);
+        if (logged.generation != fence.generation || logged.digest != fence.digest) {
+          throw std::runtime_error(
+              fmt::format("another recovery of site {} is in progress at site {}",
+                          get_site(fence.shard), shard));
+        }
+      }
+    }
+  }
+
+  void fence_and_settle() {
+    print_progress("Fencing the lost site at {} shards.", survivors_.size());
+    check_fences(caller_.run_step(survivors_, state::ShardFenceRecord{fences_}));
+    print_progress("Settling its transactions.");
+    Settlement(environment_, caller_, lost_shards_,
+               caller_.run_step(survivors_, state::SurveyStep{}), source_)
+        .settle_slots();
+  }
+
+  void adopt_successors() {
+    surveys_ = caller_.run_step(survivors_, state::SurveyStep{});
+    check_fences(surveys_);
+    state::AdoptionRecord record = make_adoption(surveys_);
+    record.recovered_at = find_recovery_timestamp().value_or(
+        std::max(record.recovered_at, source_.get_max_timestamp()));
+    successors_ = caller_.run_step(lost_shards_, record);
+    check_fences(successors_);
+  }
+
+  [[nodiscard]] std::vector<ShardId> list_loading_shards() const {
+    std::vector<ShardId> shards = lost_shards_;
+    std::erase_if(shards,
+                  [&](ShardId shard) { return !successors_.at(shard).recovery.is_loading; });
+    return shards;
+  }
+
+  // Invariant: a successor has every version that a survivor has before it orders another one.
+  void copy_catalog() {
+    const auto& [donor, survey] = *std::ranges::max_element(surveys_, {}, [](const auto& entry) {
+      return std::pair(entry.second.catalog.version, entry.second.arming_sequence);
+    });
+    const std::vector<state::CatalogChunk> chunks = source_.list_catalog_chunks();
+    const program::CatalogVersion version =
+        chunks.empty() ? survey.catalog.version : chunks.back().head->version;
+    print_progress("Copying catalog version {}.", version);
+    const std::vector<ShardId> shards = list_loading_shards();
+    for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
+      const Surveys replies = caller_.run_step(
+          shards, state::CatchUpStep{donor, version, survey.arming_sequence, chunks.empty()});
+      if (std::ranges::all_of(replies, &state::ShardSurvey::is_caught_up,
+                              &Surveys::value_type::second)) {
+        return;
+      }
+      check_fences(caller_.run_steps({{donor, state::SurveyStep{}}}));
+      for (const state::CatalogChunk& chunk : chunks) {
+        caller_.run_step(shards, chunk);
+      }
+      environment_.sleep_for(kPollInterval);
+    }
+    throw std::runtime_error(
+        fmt::format("the new nodes cannot copy the catalog from site {}: check that every copy of "
+                    "the cluster file has their addresses, and repeat this",
+                    donor));
+  }
+
+  void load_rows() {
+    print_progress("Loading {}.", source_.describe_source());
+    absl::btree_map<ShardId, ByteWriter> open_parts;
+    for (const ShardId shard : list_loading_shards()) {
+      open_parts[shard];
+    }
+    std::deque<Bytes> parts;
+    ShardSteps steps;
+    const auto finish_part = [&](ShardId shard, ByteWriter& part) {
+      steps.emplace_back(shard, state::LoadRecord{parts.emplace_back(part.get_view())});
+      part.clear();
+    };
+    std::uint64_t row_count = 0;
+    source_.visit_rows([&](ShardId shard, const state::LoadedRow& row) {
+      const auto part = open_parts.find(shard);
+      if (part == open_parts.end()) {
+        return;
+      }
+      encode_to(part->second, row);
+      if (part->second.size() >= kLoadStepBytes) {
+        finish_part(shard, part->second);
+      }
+      if (steps.size() == kParallelLoadStepCount) {
+        caller_.run_steps(std::exchange(steps, {}));
+        parts.clear();
+      }
+      if (++row_count % kRowsPerProgressLine == 0) {
+        print_progress("{} rows so far.", row_count);
+      }
+    });
+    for (auto& [shard, part] : open_parts) {
+      finish_part(shard, part);
+    }
+    caller_.run_steps(steps);
+    print_progress("Loaded {} rows.", row_count);
+  }
+
+  Environment& environment_;
+  const RecoveryOptions& options_;
+  RowSource& source_;
+  const std::vector<ShardId> lost_shards_;
+  const std::vector<ShardId> survivors_;
+  ShardCaller caller_;
+  /// The latest ones of the survivors, and of the new nodes.
+  Surveys surveys_;
+  Surveys successors_;
+  std::vector<state::ShardFence> fences_;
+  std::vector<std::string> warnings_;
+};
+
+}  // namespace
+
+void recover_sites(Environment& environment, const RecoveryOptions& options, RowSource& source) {
+  SiteRecovery(environment, options, source).run_to_completion();
+}
+
+}  // namespace firmdb::recovery

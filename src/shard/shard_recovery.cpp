@@ -1,0 +1,79 @@
+// What every replica does about the shards that `firmdb site recover` replaces.
+#include "shard/replicated_shard.h"
+
+namespace firmdb::shard {
+
+void ReplicatedShard::adopt_fences() {
+  router_.adopt_fences(state_->recovery);
+  failover_buffer_.adopt_fences(state_->recovery.fence_count);
+}
+
+bool ReplicatedShard::handle_later_generation(ShardId sender, const site::Envelope& envelope) {
+  const auto is_later = [&](ShardId shard, state::PeerIdentity identity) {
+    return state::to_generation(identity) > state_->recovery.get_generation(shard);
+  };
+  const auto is_same_shard = [&](ShardId shard, state::PeerIdentity identity) {
+    const state::Incarnation known = state_->incarnations.get_incarnation(shard);
+    return known == 0 || known == state::to_incarnation(identity);
+  };
+  const ShardId own = node_.id.get_shard();
+  if (is_later(own, envelope.receiver_incarnation)) {
+    // This shard is fenced, unless it is the successor, which has no catalog before its adoption.
+    if (leader_ && is_same_shard(own, envelope.receiver_incarnation) &&
+        state_->catalog.get_version() != 0 && !std::exchange(is_rollback_suspected_, true)) {
+      leader_->record_rollback({sender});
+    }
+    return true;
+  }
+  if (!is_later(sender, envelope.sender_incarnation)) {
+    return false;
+  }
+  // Invariant: a successor sends nothing before all shards have fenced its predecessor. So this
+  // shard was added since, and has no state that depends on that.
+  if (leader_ && envelope.term != state::Term{} &&
+      is_same_shard(sender, envelope.sender_incarnation) &&
+      is_same_shard(own, envelope.receiver_incarnation)) {
+    leader_->get_recovery().adopt_generation(
+        {sender, state::to_generation(envelope.sender_incarnation),
+         state::to_incarnation(envelope.sender_incarnation), envelope.term});
+  }
+  return true;
+}
+
+bool ReplicatedShard::is_excluded_by_recovery(const site::Message& message) const {
+  if (state_->recovery.is_loading) {
+    return !std::holds_alternative<state::CatalogChunk>(message) &&
+           !std::holds_alternative<state::ArmingPage>(message);
+  }
+  const auto* const resolve = std::get_if<site::Resolve>(&message);
+  return resolve != nullptr && resolve->resolution.commit_timestamp &&
+         is_orphaned(*state_, resolve->resolution.block);
+}
+
+void ReplicatedShard::handle_recovery_step(PeerId peer, const Login& login,
+                                           const protocol::RecoveryStep& step) {
+  const auto refuse = [&](Reason reason, std::string message) {
+    make_link().send_reply(
+        peer, protocol::RecoveryReply{step.request_id, {}, Error{reason, std::move(message)}});
+  };
+  if (!may_administer(login)) {
+    return refuse(Reason::kPermissionDenied, "only an administrator may recover a site");
+  }
+  const auto request = decode_bytes<state::RecoveryRequest>(step.request);
+  if (!request) {
+    return refuse(Reason::kInvalidRequest, "the recovery step is malformed");
+  }
+  std::optional<std::string> refusal = leader_->get_recovery().find_refusal(*request);
+  if (const auto* adoption = std::get_if<state::AdoptionRecord>(&request->step);
+      adoption != nullptr && !refusal) {
+    refusal = versions_.find_refusal(
+        {.version = adoption->version.accepted, .site_count = node_.get_site_count()},
+        state_->version, node_.voters);
+  }
+  if (refusal) {
+    return refuse(Reason::kInvalidRequest, std::move(*refusal));
+  }
+  leader_->get_recovery().handle_step(peer, step.request_id, *request);
+}
+
+}  // namespace firmdb::shard

@@ -1,0 +1,67 @@
+// The requests that `firmdb site recover` sends to a shard's leader in a protocol::RecoveryStep.
+// Each is idempotent. The field order of these structs is part of the wire format.
+#pragma once
+
+#include "state/commit_ledger.h"
+#include "state/open_slots.h"
+
+namespace firmdb::state {
+
+/// Changes nothing.
+struct SurveyStep {};
+
+/// Answered by a LedgerPage.
+struct LedgerStep {
+  ShardId peer{};
+  std::uint64_t first_index = 0;
+};
+
+/// Decides slots that have too few deciders left: at their home, or else at each participant.
+struct SettleStep {
+  std::vector<ResolveRecord> outcomes;
+};
+
+/// Makes a loading shard request the next part of what `donor` has.
+struct CatchUpStep {
+  ShardId donor{};
+  program::CatalogVersion catalog_version = 0;
+  std::uint64_t arming_sequence = 0;
+  /// Otherwise the command sends the CatalogChunk values of that version.
+  bool has_donor_catalog = true;
+};
+
+struct RecoveryRequest {
+  std::vector<ShardId> lost_shards;
+  /// A shard refuses the last five steps unless its fence of each of `lost_shards` has these two.
+  Generation generation = 0;
+  std::uint64_t digest = 0;
+  std::variant<SurveyStep, LedgerStep, ShardFenceRecord, AdoptionRecord, SettleStep, CatchUpStep,
+               CatalogChunk, LoadRecord, AdmissionRecord>
+      step;
+};
+
+/// Answers every step but a LedgerStep, from a state that includes the step.
+struct ShardSurvey {
+  Incarnation disk_incarnation = 0;
+  IncarnationTable incarnations;
+  VersionRecord version;
+  RecoveryState recovery;
+  /// For each of RecoveryRequest::lost_shards: the term of its latest logged point.
+  std::vector<Term> heard_terms;
+  /// Those of RecoveryRequest::lost_shards whose leader it hears.
+  std::vector<ShardId> heard_shards;
+  /// Its cluster file's.
+  SiteId site_count = 0;
+  Timestamp clock{};
+  /// With only the latest of its `change_ids`.
+  CatalogHead catalog;
+  std::uint64_t arming_sequence = 0;
+  /// After a CatchUpStep: it has all of that, and has compiled the catalog.
+  bool is_caught_up = false;
+  /// It has had no definition and no row.
+  bool is_empty = false;
+  /// The result of list_dependent_slots().
+  std::vector<OpenSlots> open_slots;
+};
+
+}  // namespace firmdb::state
