@@ -60,6 +60,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubmittedRecord, answer, start, subject, retr
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyState, used, balance, writer, index, writer_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeRecord, transaction, timestamp, row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CrossingRecord, parent, key, old_used, new_used)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShedRecord, answer, start, number, row_count, stages,
+                                   attempt_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShedChanges, transaction, timestamp, number, row_count,
                                    wrong_row_count, delivered_at)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeyRead, transaction, site, row)

@@ -6,7 +6,7 @@
 namespace firmdb::checker {
 namespace {
 
-void check_shed(const Context& context, const bench::SubmittedRecord& shed) {
+void check_shed(const Context& context, const bench::ShedRecord& shed) {
   const bench::AnswerRecord& answer = shed.answer;
   const auto find_changes = [&](const bench::SiteRecord& site) {
     const auto found =
@@ -19,9 +19,9 @@ void check_shed(const Context& context, const bench::SubmittedRecord& shed) {
                                                     std::ranges::any_of(sites, find_changes));
   const std::uint32_t expected_count =
       has_committed ? bench::count_shed_keys(context.trace.workload) : 0;
-  if (is_answered_commit && shed.total != expected_count * std::ssize(sites)) {
+  if (is_answered_commit && shed.row_count != expected_count * sites.size()) {
     context.violations.add_violation(ViolationKind::kSerializability, "shed {} reported {} rows",
-                                     to_string(answer.id), shed.total);
+                                     to_string(answer.id), shed.row_count);
   }
   if (answer.answered_at > shed.start + bench::kShedTimeout + kAnswerGrace &&
       context.trace.workload.faults.empty()) {
@@ -36,9 +36,8 @@ void check_shed(const Context& context, const bench::SubmittedRecord& shed) {
                                        "shed {} changed {} keys of site {}, instead of {}",
                                        to_string(answer.id), row_count, site.site, expected_count);
     }
-    if (changes != nullptr &&
-        (changes->wrong_row_count > 0 || changes->number != shed.subject + 1 ||
-         (is_answered_commit && changes->timestamp != answer.timestamp))) {
+    if (changes != nullptr && (changes->wrong_row_count > 0 || changes->number != shed.number ||
+                               (is_answered_commit && changes->timestamp != answer.timestamp))) {
       context.violations.add_violation(
           ViolationKind::kSerializability,
           "shed {} has a wrong key, value, timestamp or order among its changes at site {}",
@@ -52,7 +51,7 @@ void check_shed(const Context& context, const bench::SubmittedRecord& shed) {
 void check_sheds(const Context& context) {
   absl::flat_hash_set<TransactionId> ids;
   for (const bench::SiteRecord& site : context.history.sites) {
-    for (const bench::SubmittedRecord& shed : site.sheds) {
+    for (const bench::ShedRecord& shed : site.sheds) {
       ids.insert(shed.answer.id);
       check_shed(context, shed);
     }

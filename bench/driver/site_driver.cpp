@@ -247,13 +247,12 @@ void SiteDriver::submit_shed(std::uint32_t index, Duration start) {
       std::string(kShedStatement), {std::int64_t{index} + 1},
       context_.make_options({start, start + kShedTimeout}, kMaxCriticality),
       [this, index, start](const TransactionResult& result) {
+        const Decision& decision = result.decision;
         context_.record.sheds.push_back(
-            {.answer = context_.record_answer(result.id, result.decision),
-             .start = start,
-             .subject = index,
-             .retry_count = static_cast<std::uint16_t>(
-                 std::max(result.decision.timeline.attempt_count - 1, 0)),
-             .total = static_cast<std::int64_t>(result.decision.result.affected_row_count)});
+            {context_.record_answer(result.id, decision), start, std::int64_t{index} + 1,
+             decision.result.affected_row_count,
+             to_stage_times(decision.timeline, context_.clock.get_epoch() + start),
+             decision.timeline.attempt_count});
       });
 }
 

@@ -10,10 +10,6 @@
 namespace firmdb::bench {
 namespace {
 
-std::int32_t to_microseconds(Duration duration) {
-  return static_cast<std::int32_t>(duration.count());
-}
-
 void record_outcome(SiteContext& context, const Outcome& outcome) {
   const TransactionInfo& info = outcome.info;
   if (info.id.is_from_client()) {
@@ -40,9 +36,7 @@ void record_outcome(SiteContext& context, const Outcome& outcome) {
   FiredRecord fired{.answer = context.record_answer(info.id, outcome.decision),
                     .parent = info.parent.value_or(TransactionId{}),
                     .event_time = info.event_time - context.clock.get_epoch(),
-                    .stages = {to_microseconds(timeline.started_at - info.event_time),
-                               to_microseconds(timeline.executed), to_microseconds(timeline.voted),
-                               to_microseconds(timeline.proposed)},
+                    .stages = to_stage_times(timeline, info.event_time),
                     .attempt_count = timeline.attempt_count};
   if (info.procedure == kFiringCheckProcedure) {
     fired.subject = decode_sensor(context.trace, info.arguments.at(0));

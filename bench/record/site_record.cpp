@@ -48,6 +48,14 @@ SiteRecord allocate_record(const Trace& trace, SiteId site) {
   return record;
 }
 
+StageTimes to_stage_times(const Timeline& timeline, WallTime event_time) {
+  const auto to_microseconds = [](Duration time) {
+    return static_cast<std::int32_t>(time.count());
+  };
+  return {to_microseconds(timeline.started_at - event_time), to_microseconds(timeline.executed),
+          to_microseconds(timeline.voted), to_microseconds(timeline.proposed)};
+}
+
 Interval find_peak(const Workload& workload) {
   const Phase peak = std::ranges::max(workload.phases, {}, [](const Phase& phase) {
     return (phase.start_rate_per_s + phase.end_rate_per_s) * (phase.end - phase.start);

@@ -49,6 +49,8 @@ struct StageTimes {
   std::int32_t proposed_us = 0;
 };
 
+StageTimes to_stage_times(const Timeline& timeline, WallTime event_time);
+
 /// The outcome of a firing check or of an action.
 struct FiredRecord {
   AnswerRecord answer;
@@ -66,10 +68,10 @@ struct SubmittedRecord {
   AnswerRecord answer;
   /// The scheduled time, also if the generator was late.
   Duration start{};
-  /// Index into SiteTrace::check_times, Trace::background or list_shed_times().
+  /// Index into SiteTrace::check_times or Trace::background.
   std::uint32_t subject = 0;
   std::uint16_t retry_count = 0;
-  /// The sum of the readings that a committed check returned, or the row count of a shed.
+  /// The sum of the readings that a committed check returned.
   std::int64_t total = 0;
 };
 
@@ -95,6 +97,16 @@ struct CrossingRecord {
   KeyId key;
   std::int64_t old_used = 0;
   std::int64_t new_used = 0;
+};
+
+struct ShedRecord {
+  AnswerRecord answer;
+  Duration start{};
+  /// One more than its index in list_shed_times().
+  std::int64_t number = 0;
+  std::uint64_t row_count = 0;
+  StageTimes stages;
+  std::uint8_t attempt_count = 0;
 };
 
 /// The changes at one site by which one transaction stored the `number` of a shed.
@@ -264,7 +276,7 @@ struct SiteRecord {
   std::vector<SubmittedRecord> background;
   std::vector<KeyRead> background_reads;
   std::vector<CrossingRecord> crossings;
-  std::vector<SubmittedRecord> sheds;
+  std::vector<ShedRecord> sheds;
   std::vector<ShedChanges> shed_changes;
   std::vector<ProbeRecord> probes;
   std::vector<LockAudit> lock_audits;

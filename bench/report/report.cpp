@@ -157,6 +157,8 @@ Json describe_sheds(const ShedScore& sheds) {
   return {{"rows", sheds.row_count},
           {"committed", sheds.committed_count},
           {"restarts", sheds.restart_count},
+          {"run_ms", describe_percentiles(sheds.execution_latency)},
+          {"proposal_ms", describe_percentiles(sheds.proposal_latency)},
           {"answer_ms", describe_percentiles(sheds.answer_latency)},
           {"last_change_ms", describe_percentiles(sheds.last_change_latency)}};
 }

@@ -158,14 +158,15 @@ std::string format_sheds(const Json& sheds) {
   if (sheds.is_null()) {
     return {};
   }
-  const Json& answer = sheds["answer_ms"];
-  const Json& change = sheds["last_change_ms"];
-  return fmt::format(
-      "Sheds            {} of {} committed {} rows, {} restarts; answer p50 {} ms, max {} ms; last "
-      "change p50 {} ms, max {} ms\n",
-      sheds["committed"].dump(), answer["count"].dump(), sheds["rows"].dump(),
-      sheds["restarts"].dump(), format_number(answer["p50"], 1), format_number(answer["max"], 1),
-      format_number(change["p50"], 1), format_number(change["max"], 1));
+  std::string text =
+      fmt::format("Sheds            {} of {} committed {} rows, {} restarts; p50 / max",
+                  sheds["committed"].dump(), sheds["answer_ms"]["count"].dump(),
+                  sheds["rows"].dump(), sheds["restarts"].dump());
+  for (const char* const name : {"run_ms", "proposal_ms", "answer_ms", "last_change_ms"}) {
+    text += fmt::format(" {} {} / {}", name, format_number(sheds[name]["p50"]),
+                        format_number(sheds[name]["max"]));
+  }
+  return text + "\n";
 }
 
 std::string format_deployment(const Json& deployment) {

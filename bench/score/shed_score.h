@@ -12,7 +12,10 @@ struct ShedScore {
   /// From the scheduled start, and infinite without a commit.
   Percentiles answer_latency;
   Percentiles last_change_latency;
-  /// The share whose last change arrived within kShedTimeout.
+  /// Of the commits: when their runs ended and when they were proposed.
+  Percentiles execution_latency;
+  Percentiles proposal_latency;
+  /// The share whose last change arrived within kShedTimeout. Its detail describes the failures.
   Criterion criterion;
 };
 

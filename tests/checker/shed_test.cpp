@@ -17,8 +17,7 @@ class ShedTest : public CheckerTest {
                                        .answered_at = start,
                                        .timestamp = Timestamp{1 + index},
                                        .status = Status::kCommitted};
-      history.sites[0].sheds.push_back(
-          {answer, start, index++, 0, key_count * std::ssize(history.sites)});
+      history.sites[0].sheds.push_back({answer, start, ++index, key_count * history.sites.size()});
       for (bench::SiteRecord& site : history.sites) {
         site.shed_changes.push_back({answer.id, answer.timestamp, index, key_count});
       }
