@@ -19,7 +19,7 @@ shard thread during the statement, and includes a probe that calls a criticality
 
 - **Prepare and apply incrementally.** A vote and its resolution would span log entries, and every reader
   would have to handle a half-applied commit. That changes the commit protocol's model. Not built.
-- **A limit.** Chosen: 1,024 written rows, about 2 ms in several steps, and 4,096 key reads. `COPY` and
+- **A limit.** Chosen, and [later raised](wide-transactions.md): 1,024 written rows, about 2 ms in several steps, and 4,096 key reads. `COPY` and
   restore already use batches of that size. The cost is that a large `UPDATE` or `DELETE` must be split by
   key ranges, and that `COPY` in a transaction block has the same limit.
 

@@ -9,6 +9,8 @@ using Stage = PreparedAttempt::Stage;
 
 /// About a millisecond of writes. One outcome can release more than fit in a log entry.
 constexpr std::size_t kMaxApplyRecordBytes = std::size_t{8} << 10U;
+/// About 0.2 ms. Each further record of an attempt with more writes waits for one log write.
+constexpr std::size_t kMaxWideWritesPerRecord = 512;
 
 // Invariant (P3): writes with one timestamp apply in the order of their transaction ids.
 bool precedes(const RowIntents::Entry& left, const RowIntents::Entry& right) {
@@ -102,21 +104,23 @@ PreparedAttempt* IntentIndex::find_undecided(const AttemptId& id) const {
 }
 
 void IntentIndex::resolve_rows(PreparedVote& vote) {
-  absl::InlinedVector<std::uint32_t, state::kMaxSlotCount> hashes;
-  for (const Intent& intent :
-       std::span(vote.intents).first(std::min(vote.intents.size(), hashes.capacity()))) {
-    hashes.push_back(state::hash_key(intent.operation.key));
-    rows_.prefetch_row(hashes.back(), PrefetchStage::kBucket);
-  }
-  for (const std::uint32_t hash : hashes) {
-    rows_.prefetch_row(hash, PrefetchStage::kNode);
-  }
-  for (std::size_t index = 0; index < hashes.size(); ++index) {
-    Intent& intent = vote.intents[index];
-    const state::RowEntry* row = intent.resolved_row =
-        rows_.get_map().find(intent.operation.key, hashes[index]);
-    if (row != nullptr && row->overlay != nullptr) {
-      prefetch_object(*static_cast<const RowIntents*>(row->overlay));
+  std::array<std::uint32_t, state::kMaxSlotCount> hashes;
+  for (std::span<Intent> rest = vote.intents; !rest.empty();) {
+    const std::span<Intent> batch = rest.first(std::min(rest.size(), hashes.size()));
+    rest = rest.subspan(batch.size());
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      hashes[index] = state::hash_key(batch[index].operation.key);
+      rows_.prefetch_row(hashes[index], PrefetchStage::kBucket);
+    }
+    for (const std::uint32_t hash : std::span(hashes).first(batch.size())) {
+      rows_.prefetch_row(hash, PrefetchStage::kNode);
+    }
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      const state::RowEntry* row = batch[index].resolved_row =
+          rows_.get_map().find(batch[index].operation.key, hashes[index]);
+      if (row != nullptr && row->overlay != nullptr) {
+        prefetch_object(*static_cast<const RowIntents*>(row->overlay));
+      }
     }
   }
 }
@@ -271,12 +275,15 @@ void IntentIndex::schedule_ready_writes(RowIntents& intents) {
     if (!intents.entries[intents.scheduled_count].is_committed || intents.is_deferred) {
       return;
     }
-    if (ready_writes_.size() >= kMaxApplyRecordBytes) [[unlikely]] {
+    Intent* intent = intents.entries[intents.scheduled_count].intent;
+    const bool is_wide = intent->owner->intents.size() > kMaxWideWritesPerRecord;
+    if (ready_writes_.size() >= kMaxApplyRecordBytes ||
+        (is_wide && wide_write_count_ == kMaxWideWritesPerRecord)) [[unlikely]] {
       intents.is_deferred = true;
       deferred_rows_.push_back(&intents);
       return;
     }
-    Intent* intent = intents.entries[intents.scheduled_count].intent;
+    wide_write_count_ += is_wide ? 1 : 0;
     const PreparedVote& vote = *intent->owner->vote;
     state::encode_applied_write(ready_writes_, vote.logged.get_id(),
                                 static_cast<std::uint32_t>(intent - vote.intents.data()),
@@ -288,7 +295,8 @@ void IntentIndex::schedule_ready_writes(RowIntents& intents) {
 void IntentIndex::append_ready_writes(site::LogWriter& log) {
   // One record of deferred writes is unapplied at a time, so other work runs between them.
   const bool is_resuming = !deferred_rows_.empty() && log.is_passed(resumed_record_);
-  while (is_resuming && !deferred_rows_.empty() && ready_writes_.size() < kMaxApplyRecordBytes) {
+  while (is_resuming && !deferred_rows_.empty() && ready_writes_.size() < kMaxApplyRecordBytes &&
+         wide_write_count_ < kMaxWideWritesPerRecord) {
     RowIntents& row = *deferred_rows_.front();
     deferred_rows_.pop_front();
     row.is_deferred = false;
@@ -298,6 +306,7 @@ void IntentIndex::append_ready_writes(site::LogWriter& log) {
     log.append_record(state::ApplyRecord{ready_writes_.get_view()});
     ready_writes_.clear();
     last_ready_vote_ = {};
+    wide_write_count_ = 0;
   }
   if (is_resuming) {
     resumed_record_ = {.entry_count = log.get_appended_entry_count()};

@@ -116,6 +116,8 @@ class IntentIndex {
   std::deque<ScheduledIntent> scheduled_intents_;
   ByteWriter ready_writes_;
   AttemptId last_ready_vote_;
+  /// Of `ready_writes_`, those of attempts that need several records.
+  std::size_t wide_write_count_ = 0;
   /// The rows with ready writes that did not fit in `ready_writes_`.
   std::deque<RowIntents*> deferred_rows_;
   /// Passed once the latest record with writes of such rows is applied.

@@ -204,14 +204,30 @@ class Modification {
     }
   }
 
+  /// Saves fetch_input() from decoding kMaxReadRows rows only to find that there are more.
+  bool needs_paging(std::span<const PlannedRead> plan) {
+    std::size_t row_count = 0;
+    if (query_.is_pageable && execution_.context->paged_scans != nullptr && plan.size() > 1 &&
+        !has_paged_scan(execution_, query_, plan)) {
+      for (const PlannedRead& read : plan) {
+        row_count += read.request.range.is_point()
+                         ? 0
+                         : execution_.store->request_shard_rows(table_, read.request);
+      }
+    }
+    return row_count > kMaxReadRows;
+  }
+
   bool modify_ranges(std::span<const PlannedRead> plan) {
     RowList rows;
-    const FetchStatus status = fetch_input(execution_, query_, plan, rows);
+    const FetchStatus status = needs_paging(plan) ? FetchStatus::kNeedsPaging
+                                                  : fetch_input(execution_, query_, plan, rows);
     if (status == FetchStatus::kNeedsPaging
             ? !scan_pages(execution_, query_, plan, rows, kMaxWrittenRows + 1)
             : status == FetchStatus::kUnknown || !filter_rows(execution_, query_.scan, rows)) {
       return false;
     }
+    execution_.store->reserve_writes(rows.size());
     bool is_known = true;
     for (std::size_t index = 0; index < rows.size() && !execution_.error; ++index) {
       const Datum* const cells = rows[index].cells;
@@ -226,7 +242,11 @@ class Modification {
   }
 
   bool update_row(RowHandle& row, const Datum* old_cells) {
-    Datum* const cells = execution_.arena.copy_array(old_cells, table_.columns.size());
+    if (new_cells_ == nullptr) {
+      new_cells_ = execution_.arena.allocate_uninitialized<Datum>(table_.columns.size());
+    }
+    Datum* const cells = new_cells_;
+    std::uninitialized_copy_n(old_cells, table_.columns.size(), cells);
     std::vector<Assignment> assignments;
     assignments.reserve(query_.updates.size());
     for (const ColumnUpdate& update : query_.updates) {
@@ -292,6 +312,8 @@ class Modification {
   QueryResult& result_;
   /// If the rows lack columns, only the constraints on these are checked. The site checks the size.
   ColumnMask checked_columns_ = kAllColumns;
+  /// Reused by update_row() for each row.
+  Datum* new_cells_ = nullptr;
   std::vector<std::variant<RowChange, LazyUpdate>> events_;
 };
 

@@ -287,6 +287,14 @@ void RowStore::edit_write(RowHandle& row, WriteKind kind, Editor edit) {
   }
 }
 
+void RowStore::reserve_writes(std::size_t row_count) {
+  // Otherwise a loop of small statements would take quadratic time.
+  if (row_count > std::max(writes_.size(), kLinearHandleCount)) {
+    writes_.reserve(writes_.size() + row_count);
+    other_handles_.reserve(other_handles_.size() + row_count);
+  }
+}
+
 void RowStore::put_row(RowHandle& row, const Datum* cells, bool omits_defaults) {
   const std::size_t value_count =
       omits_defaults ? count_stored_cells(*row.table, cells) : row.table->columns.size();

@@ -48,8 +48,8 @@ class RowStore {
   bool read_rows(const Table& table, const ReadRequest& request, ColumnMask columns, RowList& rows,
                  ByteView* next_key = nullptr);
 
-  /// Makes the requests of read_rows(), and ignores their rows.
-  void request_shard_rows(const Table& table, const ReadRequest& request);
+  /// Makes the requests of read_rows(), and only counts the rows that have arrived.
+  std::size_t request_shard_rows(const Table& table, const ReadRequest& request);
   /// ReadSource::release_rows() for a `request` of read_rows().
   void release_rows(const Table& table, const ReadRequest& request);
 
@@ -68,6 +68,9 @@ class RowStore {
       reset_subqueries();
     }
   }
+
+  /// Prepares for `row_count` further writes.
+  void reserve_writes(std::size_t row_count);
 
   /// Returns the cells of a WriteKind::kPut. They stay valid after further writes.
   Datum* decode_put(const Table& table, const Write& write);

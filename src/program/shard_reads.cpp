@@ -77,13 +77,17 @@ bool RowStore::merge_shard_rows(const Table& table, const ReadRequest& request, 
   return true;
 }
 
-void RowStore::request_shard_rows(const Table& table, const ReadRequest& request) {
+std::size_t RowStore::request_shard_rows(const Table& table, const ReadRequest& request) {
+  std::size_t row_count = 0;
+  const auto request_part = [&](const ReadRequest& part) {
+    row_count += fetch_rows(table, part).value_or(StoredRows()).row_count;
+  };
   if (const unsigned shard_count = get_shard_count(request.site); shard_count == 1) {
-    fetch_rows(table, request);
+    request_part(request);
   } else {
-    visit_shard_requests(table, request, shard_count,
-                         [&](const ReadRequest& part) { fetch_rows(table, part); });
+    visit_shard_requests(table, request, shard_count, request_part);
   }
+  return row_count;
 }
 
 void RowStore::release_rows(const Table& table, const ReadRequest& request) {

@@ -164,9 +164,13 @@ void split_effects(const Effects& effects, const ShardMap& map, bool is_uncondit
   absl::FixedArray<const SiteRow*, kInlineCount> sorted(row_count);
   std::ranges::transform(rows, sorted.begin(), [](const SiteRow& row) { return &row; });
   // Of equal rows, the write has the lowest address, and so is the one that stays.
-  std::ranges::sort(sorted, {}, [](const SiteRow* row) {
+  const auto get_order = [](const SiteRow* row) {
     return std::tuple(row->shard, row->operation.key, row);
-  });
+  };
+  // The writes of one scan are in order.
+  if (row_count <= kInlineCount || !std::ranges::is_sorted(sorted, {}, get_order)) {
+    std::ranges::sort(sorted, {}, get_order);
+  }
   const auto duplicates = std::ranges::unique(
       sorted, {}, [](const SiteRow* row) { return std::pair(row->shard, row->operation.key); });
   encode_write_set({sorted.begin(), duplicates.begin()}, terms, is_unconditional, writes);

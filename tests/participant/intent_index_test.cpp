@@ -43,6 +43,26 @@ TEST_F(Intents, ALaterConflictingResolutionIsIgnored) {
   EXPECT_EQ(get_applied_value(), 13);
 }
 
+TEST_F(Intents, WideAttemptAppliesInSeveralRecordsAndDelaysNoOtherRow) {
+  state::TestSlot wide{1};
+  for (int number = 1000; number < 2200; ++number) {
+    wide.writes.push_back({std::to_string(number), kSet, 7});
+    put_row(wide.writes.back().key, 0);
+  }
+  add_vote(1, 10, {wide});
+  add_vote(2, 20, {{2, {{"2199", kAdd64, 1}, {"a", kAdd64, 1}}}});
+  commit_slots(1, 10);
+  commit_slots(2, 20);
+  EXPECT_EQ(get_applied_value(), 11);
+  EXPECT_EQ(state.changes.get_end_sequence(), 512 + 1);
+  apply_log();
+  EXPECT_EQ(state.changes.get_end_sequence(), 1024 + 1);
+  restart_leader();
+  apply_log();
+  EXPECT_EQ(state.changes.get_end_sequence(), 1200 + 2);
+  EXPECT_EQ(get_value("2199"), 8);
+}
+
 TEST_F(Intents, UnloggedVotesAreDiscarded) {
   add_vote(1, 10, {{1, {{"a", kSet, 0}}}});
   EXPECT_EQ(list_intents(*state.rows.find_row("a")).size(), 1);
