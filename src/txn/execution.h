@@ -103,7 +103,8 @@ class Execution {
   void end_statement(Transaction& transaction);
 
   // execution_timestamp_locks.cpp
-  /// Uses `writes_`. Returns false if the attempt must run again, under timestamp locks.
+  /// Uses `writes_`, and follows plan_commit(). Returns false if the attempt must run again, under
+  /// timestamp locks.
   bool check_lock_plan(Transaction& transaction);
   /// A sensor that the attempt has read has failed its validation.
   void record_changed_sensor(Transaction& transaction);

@@ -237,9 +237,6 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       !transaction.needs_exact_reads && context_.node.options.use_intents) {
     require_changed_row(writes_);
   }
-  if (attempt.run && !writes_.parts.empty() && !check_lock_plan(transaction)) {
-    return;
-  }
   // An islanded site must commit its own writes, so those need no witness at another site.
   const bool is_local =
       std::ranges::all_of(writes_.parts, [&](const program::WriteSet::Part& part) {
@@ -250,6 +247,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
                                  attempt.get_expiry_lead() - context_.node.options.max_clock_error;
   Duration recovery_lead{};
   if (!plan_commit(transaction, effects, witnesses, data_deadline, recovery_lead) ||
+      (attempt.run && !writes_.parts.empty() && !check_lock_plan(transaction)) ||
       ((attempt.run || transaction.client) && !build_completion(transaction, data_deadline))) {
     return;
   }

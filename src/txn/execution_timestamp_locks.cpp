@@ -52,17 +52,19 @@ bool Execution::check_lock_plan(Transaction& transaction) {
       return true;
     }
     plan = plan ? std::move(plan) : std::make_unique<LockPlan>();
+    plan->set_control_lead(transaction.attempt.header.deadline - transaction.control_point);
+    const Duration delay = estimate_max_delay(context_, list_participants(writes_));
     // From the snapshot to the last proposal.
     const std::chrono::duration<double> interval =
-        context_.node.now.monotonic - *run.started_at +
-        estimate_max_delay(context_, list_participants(writes_));
+        context_.node.now.monotonic - *run.started_at + delay;
     plan->set_expected_samples(static_cast<double>(run.reads.get_sample_rate()) / std::milli::den *
                                interval.count());
     if (!plan->needs_locks() && writes_.bytes.size() > kMaxPlannedWriteBytes) {
       return true;
     }
     plan->add_attempt(writes_, run.reads);
-    if (!plan->needs_locks()) {
+    // Without the time for the locks and the votes, a validation at home can still succeed.
+    if (!plan->needs_locks() || get_time() + (4 * delay) > transaction.control_point) {
       return true;
     }
   }
@@ -113,6 +115,15 @@ void Execution::request_timestamp_locks(Transaction& transaction) {
   Attempt& attempt = transaction.attempt;
   attempt.timestamp =
       avoid_ties(std::max(attempt.timestamp, context_.log.get_physical_timestamp(locks->lead)));
+  // The earliest deadline wins a contended lock. A request that would get it too late for another
+  // read and the votes must end sooner, or each would only waste the next one's time.
+  const Duration round_time = estimate_max_round_time(locks->shards);
+  const WallTime grant_deadline =
+      std::max(get_time(), attempt.header.deadline - transaction.lock_plan->get_control_lead() -
+                               (2 * round_time)) +
+      round_time;
+  locks->reserved_time = std::max(transaction.control_point - grant_deadline, Duration());
+  transaction.control_point -= locks->reserved_time;
   Run& run = begin_reader(transaction);
   run.started_at = context_.node.now.monotonic;
   run.timestamp_locks = std::move(locks);
@@ -173,6 +184,7 @@ bool Execution::finish_lock_round(Transaction& transaction) {
   if (locks.is_complete) {
     return true;
   }
+  transaction.control_point += std::exchange(locks.reserved_time, {});
   // Those that remain are skipped.
   locks.pending_shards.clear();
   if (locks.timestamp > run.snapshot) {

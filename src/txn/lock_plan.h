@@ -30,6 +30,9 @@ class LockPlan {
   void record_changed_sensor() { ++changed_sensor_count_; }
   /// Whether a validation is too likely to fail. Locks cost a row its concurrent writers.
   [[nodiscard]] bool needs_locks() const;
+  /// From the control point of the latest attempt's commit to its deadline.
+  void set_control_lead(Duration lead) { control_lead_ = lead; }
+  [[nodiscard]] Duration get_control_lead() const { return control_lead_; }
   /// The later attempts take the locks, and request `reads` together with them.
   void enable(ReadSet reads) { reads_ = std::move(reads); }
   [[nodiscard]] bool is_enabled() const { return reads_.has_value(); }
@@ -57,6 +60,7 @@ class LockPlan {
   bool locks_tables_ = false;
   /// Of the keys in `shards_`.
   std::size_t byte_count_ = 0;
+  Duration control_lead_{};
   double expected_sample_count_ = 0;
   unsigned changed_sensor_count_ = 0;
   std::optional<ReadSet> reads_;

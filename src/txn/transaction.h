@@ -86,6 +86,8 @@ struct SplitWrites {
 struct TimestampLocks {
   /// See site::Read::commit_lead.
   Duration lead{};
+  /// By how much Transaction::control_point is earlier while the grants are awaited.
+  Duration reserved_time{};
   /// Those that have been asked for locks, and not yet to release them.
   state::ShardList shards;
   /// Those of `shards` whose grant is awaited.

@@ -88,6 +88,15 @@ TEST_F(LiveShedTest, CommitsWritesOfBreakersThatItHasNotRead) {
   expect_commits({.firing_count = 40, .has_blind_writes = true}, 100ms);
 }
 
+TEST_F(LiveShedTest, OverloadedBreakersCommitNearTheirCapacity) {
+  // One commit holds the breakers for about 55 ms.
+  const ShedOptions options{.check_hz = 20, .firing_count = 180, .firing_hz = 60};
+  const bench::ShedHistory history = run_workload(options);
+  EXPECT_THAT(bench::check_shed_history(options, history), testing::IsEmpty());
+  RecordProperty("firings", format_value(bench::summarize_firings(history)));
+  EXPECT_GT(bench::summarize_firings(history).commit_count, 40);
+}
+
 TEST_F(LiveShedTest, CheckerFindsAWrongOrderAWrongSampleAndAMissingOutcome) {
   const ShedOptions options{.firing_count = 3};
   const bench::ShedHistory history = run_workload(options);

@@ -71,6 +71,13 @@ TEST_F(TimestampLockTest, FastSensorAtHomeAddsOneRoundTrip) {
   EXPECT_LT(writer.get_latency(), (3 * kRoundTrip) + 7ms);
 }
 
+TEST_F(TimestampLockTest, WriterWithoutTimeForLocksValidatesAtHome) {
+  start_samples(0, 4ms, 3);
+  const Submission writer = submit_call(0, "copy_flow", {0}, {28ms, 8});
+  expect_copy(writer);
+  EXPECT_EQ(get_counter("timestamp_locks"), 0);
+}
+
 TEST_F(TimestampLockTest, WritersOfOneRowStayConcurrentUnderASlowSensor) {
   start_samples(1, 200ms);
   std::vector<Submission> writers;
