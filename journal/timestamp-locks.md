@@ -47,3 +47,28 @@ they keep that hot row on intents, and let 60 meters at 1 Hz lock without a fail
 - The simulator's variant `live_sensors` detects each of six mutations within seven seeds.
 - The first version had a field in `Prepare`. That one byte moved `SessionsThatShareTheLinkDoNotProlongItsQueue` over its limit, as it is on 3 of 16 cluster seeds.
   A separate message leaves the storm's prepares unchanged, but that test's margin remains thin.
+
+## Measurements
+
+`LiveShedTest` runs the benchmark's workload in simulated time, with R = 15 ms and W = 9.8 ms at the worst home. Times are from the request's sample to
+the outcome at a subscriber, over 40 firings, which all commit. Each row adds to the one above.
+
+| Change | 60 Hz: p50, worst | 1 Hz | 60 Hz, breakers not read |
+|---|---|---|---|
+| Timestamp locks | 74.0, 77.3 ms | 73.1, 77.8 ms | 74.3, 95.4 ms |
+| A join uses the readings of a range that the run has read | 58.3, 62.8 ms | 58.1, 61.7 ms | 59.4, 80.2 ms |
+
+The limit for this design is 3R + W = 54.8 ms and four log writes. Without reading the breakers, about a third of the firings select one that they
+have not locked, and take one more R. None takes two, because the retry locks the whole small table. The checks take 31 ms, and up to 66 ms behind a lock.
+
+**A locking read that nothing needed.** `SET load_kw = flow_mw` locked its row in the run that still awaited the reading, although the next run
+made it an intent. Hundreds of writers of one row under a slow sensor then missed their deadlines in the lock queue. That run now skips the update.
+
+**Overload.** I had assumed that wound-wait suffices. At 60 firings a second on the same breakers, 6 of 400 committed on real processes: the earliest deadline
+always got the lock, just too late to use it. A request now ends once a grant could no longer lead to a commit. In simulated time 66 of 180 commit, which is the
+rows' capacity of about 20 a second.
+
+## A check, a plan and updates
+
+The goal of 60 us for that firing is missed, and nothing here changed it. By callgrind, one more action of the storm at 12,000/s takes 305,000 instructions
+with `--variant read-plan` and 261,000 without. No file has over 2,800 of the difference. Removing all of it would save 15%, and the rest is the commit's.
