@@ -44,7 +44,9 @@ they keep that hot row on intents, and let 60 meters at 1 Hz lock without a fail
 
 - Spin: four searches of `intents.pml`, with 11 mutations. Two mutations at first found no counterexample, because the reader outranked the holder and
   the other writer shared its row. They have a search of their own.
-- The simulator's variant `live_sensors` detects each of six mutations within seven seeds.
+- The simulator's variant `live_sensors` detected each of six mutations within seven seeds. Two of them are now one.
+- The first version checked the locks in each caller of `RangeRead`, and missed the table scan. A backup could then lack a commit below its timestamp. Reading the code
+  found that, because the simulator scans only at its end. `RangeRead` now cannot be constructed without the lock table.
 - The first version had a field in `Prepare`. That one byte moved `SessionsThatShareTheLinkDoNotProlongItsQueue` over its limit, as it is on 3 of 16 cluster seeds.
   A separate message leaves the storm's prepares unchanged, but that test's margin remains thin.
 

@@ -7,6 +7,7 @@ namespace {
 
 /// The holder of an overloaded row gets its lock with less time left than this.
 constexpr Duration kMinDeadlineGap = std::chrono::milliseconds(250);
+constexpr Duration kSilenceCheckInterval = std::chrono::milliseconds(5);
 
 /// Returns one row on which the locks of `holder` conflict with a range, or else that range.
 program::KeyRange find_contested_rows(const LockTable::Holder& holder, ByteView begin,
@@ -129,16 +130,19 @@ bool ConflictManager::try_revoke_locks(const AttemptHeader& requester, const Att
   return true;
 }
 
-void ConflictManager::clear_timestamp_conflicts(const AttemptHeader& requester,
-                                                program::KeyRangeView range, Timestamp timestamp,
-                                                Preemption preemption, Blockers& blockers) {
-  for (const AttemptHeader* holder :
-       locks_.list_timestamp_conflicts(requester.transaction, range, timestamp)) {
-    if (std::ranges::count(blockers, holder) == 0 &&
-        !try_revoke_locks(requester, *holder, range, preemption)) {
-      blockers.push_back(holder);
+Blockers ConflictManager::revoke_timestamp_locks(const AttemptHeader& requester,
+                                                 program::KeyRangeView range, Timestamp timestamp,
+                                                 Preemption preemption) {
+  Blockers blockers;
+  if (locks_.has_timestamp_locks()) [[unlikely]] {
+    for (const AttemptHeader* holder :
+         locks_.list_timestamp_conflicts(requester.transaction, range, timestamp)) {
+      if (!try_revoke_locks(requester, *holder, range, preemption)) {
+        blockers.push_back(holder);
+      }
     }
   }
+  return blockers;
 }
 
 // Invariant (P3): since the grant, no other transaction has had an intent on these rows, or has
@@ -321,6 +325,20 @@ void ConflictManager::report_waits(const AttemptHeader& header) {
   }
 }
 
+// A timestamp lock stops readers as an intent does, which recovery releases after the same silence.
+void ConflictManager::revoke_locks_of_silent_homes() {
+  std::vector<AttemptId> holders;
+  for (const auto& [id, timestamp] : locks_.get_timestamps()) {
+    if (id.block.home != port_.get_shard() && !port_.router.has_heard_recently(id.block.home)) {
+      holders.push_back(id);
+    }
+  }
+  for (const AttemptId& id : holders) {
+    preempt_attempt(id, 0, {});
+    revoke_locks(locks_.get_holders().at(id).header);
+  }
+}
+
 MonotonicTime ConflictManager::expire_locks() {
   report_expiries_.run_due_timers(port_.node.now.monotonic,
                                   [&](const TransactionId& id) { reported_waiters_.erase(id); });
@@ -328,7 +346,14 @@ MonotonicTime ConflictManager::expire_locks() {
   revoked_readers_.drop_expired(port_.node.now.wall);
   lock_expiries_.run_due_timers(port_.node.now.monotonic,
                                 [&](const AttemptId& attempt) { release_attempt(attempt); });
-  return lock_expiries_.get_next_time();
+  if (!locks_.has_timestamp_locks()) [[likely]] {
+    return lock_expiries_.get_next_time();
+  }
+  if (port_.node.now.monotonic >= silence_check_at_) {
+    silence_check_at_ = port_.node.now.monotonic + kSilenceCheckInterval;
+    revoke_locks_of_silent_homes();
+  }
+  return std::min(lock_expiries_.get_next_time(), silence_check_at_);
 }
 
 }  // namespace firmdb::participant

@@ -69,9 +69,10 @@ class ConflictManager {
   void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
                 program::ColumnMask columns = program::kAllColumns);
 
-  /// The same as clear_lock_conflicts(), for LockTable::list_timestamp_conflicts().
-  void clear_timestamp_conflicts(const AttemptHeader& requester, program::KeyRangeView range,
-                                 Timestamp timestamp, Preemption preemption, Blockers& blockers);
+  /// Aborts those of LockTable::list_timestamp_conflicts() that `preemption` allows. Returns the
+  /// others.
+  Blockers revoke_timestamp_locks(const AttemptHeader& requester, program::KeyRangeView range,
+                                  Timestamp timestamp, Preemption preemption);
   void set_locked_timestamp(const AttemptId& attempt, Timestamp timestamp) {
     locks_.set_timestamp(attempt, timestamp);
   }
@@ -115,7 +116,8 @@ class ConflictManager {
   /// Until the deadline of `header`, wait_for() tells its home of each wait of its transaction.
   void report_waits(const AttemptHeader& header);
 
-  /// Releases locks whose deadline has passed. Returns when to call it again.
+  /// Releases locks whose deadline has passed, and the timestamp locks of silent homes. Returns
+  /// when to call it again.
   MonotonicTime expire_locks();
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
 
@@ -138,6 +140,7 @@ class ConflictManager {
                         program::KeyRangeView range, Preemption preemption);
   /// `rows` are those that another attempt needs, if any.
   void revoke_locks(const AttemptHeader& holder, program::KeyRange rows = {});
+  void revoke_locks_of_silent_homes();
   /// Tells home of the wait if it has asked for that.
   std::shared_ptr<Waiter> make_waiter(const AttemptHeader& header, sched::RunQueue::Task retry);
   void add_waiter(const std::shared_ptr<Waiter>& waiter, const Blockers& blockers);
@@ -153,6 +156,7 @@ class ConflictManager {
   LockTable locks_;
   LockTable reservations_;
   sched::TimerQueue<AttemptId> lock_expiries_;
+  MonotonicTime silence_check_at_;
   absl::flat_hash_map<AttemptId, WaitList> wait_lists_;
   absl::btree_map<program::Key, QueuedRow, std::less<>> queued_rows_;
   absl::flat_hash_set<TransactionId> reported_waiters_;

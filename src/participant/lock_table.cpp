@@ -75,14 +75,14 @@ bool LockTable::release_locks(const AttemptId& attempt) {
                      [&](const auto& grant) { return grant.second.holder == &holder; }));
   }
   large_holders_.erase(attempt);
-  timestamp_lock_count_ -= holder.timestamp ? 1 : 0;
+  timestamps_.erase(attempt);
   holders_.erase(entry);
   return true;
 }
 
 void LockTable::set_timestamp(const AttemptId& attempt, Timestamp timestamp) {
-  if (const auto entry = holders_.find(attempt); entry != holders_.end()) {
-    timestamp_lock_count_ += std::exchange(entry->second.timestamp, timestamp) ? 0 : 1;
+  if (holders_.contains(attempt)) {
+    timestamps_[attempt] = timestamp;
   }
 }
 
@@ -92,8 +92,8 @@ Blockers LockTable::list_timestamp_conflicts(const TransactionId& requester,
   Blockers holders;
   find_conflicts(requester, range.begin, range.end, LockMode::kShared, holders);
   const auto compatible = std::ranges::remove_if(holders, [&](const AttemptHeader* holder) {
-    const std::optional<Timestamp>& locked = holders_.at(holder->id).timestamp;
-    return !locked || *locked > timestamp;
+    const auto locked = timestamps_.find(holder->id);
+    return locked == timestamps_.end() || locked->second > timestamp;
   });
   holders.erase(compatible.begin(), compatible.end());
   return holders;
@@ -101,18 +101,18 @@ Blockers LockTable::list_timestamp_conflicts(const TransactionId& requester,
 
 std::optional<Timestamp> LockTable::find_locked_timestamp(const AttemptId& attempt,
                                                           std::span<const Intent> intents) const {
-  const auto entry = holders_.find(attempt);
-  if (entry == holders_.end() || entry->second.timestamp == kPendingTimestamp) {
+  const auto locked = timestamps_.find(attempt);
+  if (locked == timestamps_.end() || locked->second == kPendingTimestamp) {
     return std::nullopt;
   }
-  const Holder& holder = entry->second;
+  const Holder& holder = holders_.at(attempt);
   const auto is_locked = [&](const Intent& intent) {
     const ByteView key = intent.operation.key;
     return holder.exclusive_keys.has_any_key(key, {}) ||
            std::ranges::any_of(std::span(holder.locks).first(holder.indexed_count),
                                [&](const Lock& lock) { return lock.range.begin == key; });
   };
-  return std::ranges::all_of(intents, is_locked) ? holder.timestamp : std::nullopt;
+  return std::ranges::all_of(intents, is_locked) ? std::optional(locked->second) : std::nullopt;
 }
 
 }  // namespace firmdb::participant

@@ -32,13 +32,11 @@ class LockTable {
     /// By the columns that were read.
     absl::btree_map<program::ColumnMask, KeyRangeSet> locked_keys;
     KeyRangeSet exclusive_keys;
-    /// Set for a timestamp lock: see site::LockTimestamp.
-    std::optional<Timestamp> timestamp;
     /// The last find_conflicts() call that listed it.
     mutable std::uint64_t listed_in_search = 0;
   };
 
-  /// Holder::timestamp until all locks are granted. It stops votes, but no read.
+  /// That of a timestamp lock until it is granted. It stops votes, but no read.
   static constexpr Timestamp kPendingTimestamp{UINT64_MAX};
 
   [[nodiscard]] bool empty() const { return holders_.empty(); }
@@ -56,7 +54,11 @@ class LockTable {
   /// Returns false if the attempt has no lock.
   bool release_locks(const AttemptId& attempt);
 
-  [[nodiscard]] bool has_timestamp_locks() const { return timestamp_lock_count_ > 0; }
+  [[nodiscard]] bool has_timestamp_locks() const { return !timestamps_.empty(); }
+  /// The holders of timestamp locks: see site::LockTimestamp.
+  [[nodiscard]] const absl::btree_map<AttemptId, Timestamp>& get_timestamps() const {
+    return timestamps_;
+  }
   /// Makes the locks of `attempt`, if it has any, a timestamp lock.
   void set_timestamp(const AttemptId& attempt, Timestamp timestamp);
   /// Lists the other holders of timestamp locks on `range`, at or below `timestamp`.
@@ -77,7 +79,7 @@ class LockTable {
   absl::btree_multimap<program::Key, Grant, std::less<>> point_grants_;
   /// Those with locks that are not in `point_grants_`.
   absl::btree_map<AttemptId, const Holder*> large_holders_;
-  std::size_t timestamp_lock_count_ = 0;
+  absl::btree_map<AttemptId, Timestamp> timestamps_;
   mutable std::uint64_t search_count_ = 0;
 };
 

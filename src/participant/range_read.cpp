@@ -1,5 +1,6 @@
 #include "participant/range_read.h"
 
+#include "participant/lock_table.h"
 #include "participant/sample_rate.h"
 #include "participant/used_columns.h"
 #include "state/row_edit.h"
@@ -67,6 +68,16 @@ bool has_later_write(const state::RowEntry& entry, Timestamp timestamp) {
   }
 }
 
+[[gnu::noinline]] void add_lock_holders(RangeRead& read, program::KeyRangeView range) {
+  for (const AttemptHeader* holder : read.locks.list_timestamp_conflicts(
+           read.reader.transaction, range, read.reader.position.first)) {
+    if (std::ranges::count(read.blockers, holder) == 0) {
+      read.blockers.push_back(holder);
+      read.blocker_keys.emplace_back();
+    }
+  }
+}
+
 /// Returns an empty row if there is none.
 program::StoredRow read_row(RangeRead& read, const state::RowEntry& entry, ByteWriter& scratch) {
   const state::Version version = read.store.find_version(entry, read.reader.position.first);
@@ -89,7 +100,7 @@ bool has_unchanged_columns(const RangeRead& read, const state::RowEntry& entry,
     return false;
   }
   // Its blockers are among those of `read`.
-  RangeRead earlier{read.store,
+  RangeRead earlier{read.store, read.locks,
                     Reader::make_snapshot(read.reader.transaction, *read.earlier_read_at)};
   earlier.reader.columns = read.reader.columns;
   ByteWriter scratch;
@@ -244,6 +255,9 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
   }
   if (failure) {
     return;
+  }
+  if (locks.has_timestamp_locks()) [[unlikely]] {
+    add_lock_holders(*this, range);
   }
   newest_write = {};
   is_truncated = false;

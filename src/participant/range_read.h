@@ -6,6 +6,8 @@
 
 namespace firmdb::participant {
 
+class LockTable;
+
 /// The attempts that a request waits for. The pointers are valid until the state changes.
 using Blockers = absl::InlinedVector<const AttemptHeader*, 8>;
 
@@ -24,6 +26,8 @@ struct RangeRead {
   };
 
   const state::RowStore& store;
+  /// Its timestamp locks at or below `reader` are blockers.
+  const LockTable& locks;
   Reader reader;
   /// The read pauses before the next key once `cost` has reached this.
   std::size_t max_cost = kMaxStepCost;

@@ -210,15 +210,6 @@ MonotonicTime ReadService::poll() {
   return future_reads_.get_next_time();
 }
 
-void ReadService::check_timestamp_locks(const AttemptHeader& header, program::KeyRangeView range,
-                                        Preemption preemption, RangeRead& read) {
-  if (conflicts_.get_locks().has_timestamp_locks()) [[unlikely]] {
-    conflicts_.clear_timestamp_conflicts(header, range, read.reader.position.first, preemption,
-                                         read.blockers);
-    read.blocker_keys.resize(read.blockers.size(), range.begin);
-  }
-}
-
 void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
   site::Read& request = pending->request;
   sent_pages_.remove_sent_items(request, context_.node.now.monotonic);
@@ -383,7 +374,8 @@ std::size_t ReadService::read_items(PendingRead& pending, RangeRead& read) {
     } else {
       const std::size_t earlier_cost = read.cost;
       read.sample_filter = item.sample_filter;
-      check_timestamp_locks(request.header, item.range, select_preemption(request), read);
+      conflicts_.revoke_timestamp_locks(request.header, item.range, read.reader.position.first,
+                                        select_preemption(request));
       read.read_range(item.range, item.row_limit, &rows);
       if (request.commit_lead && has_tied_write(read)) [[unlikely]] {
         read.failure = Cause::kConflict;
@@ -419,6 +411,7 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
         is_locking(request) ? context_.log.assign_timestamp() : request.snapshot;
     return RangeRead{
         .store = context_.state.rows,
+        .locks = conflicts_.get_locks(),
         .reader = Reader::make_snapshot(header.transaction, read_at),
         .can_truncate = true,
         .step_offset = context_.node.steps.get_offset(),
@@ -631,6 +624,7 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
                             : Reader::make_snapshot(header.transaction, request.timestamp);
   RangeRead read = pending->paused_read ? RangeRead(*pending->paused_read)
                                         : RangeRead{.store = context_.state.rows,
+                                                    .locks = conflicts_.get_locks(),
                                                     .reader = reader,
                                                     .max_row_count = SIZE_MAX,
                                                     .max_bytes = SIZE_MAX};
@@ -644,7 +638,8 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
     if (std::holds_alternative<program::UsedColumns>(validated.sample_filter)) {
       read.row_padding = find_row_padding(get_catalog_(), validated.range.begin);
     }
-    check_timestamp_locks(header, validated.range, Preemption::kOutranked, read);
+    conflicts_.revoke_timestamp_locks(header, validated.range, request.timestamp,
+                                      Preemption::kOutranked);
     read.read_range(validated.range, validated.row_limit, nullptr);
     // A range without rows takes time too.
     ++read.cost;

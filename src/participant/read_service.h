@@ -70,9 +70,6 @@ class ReadService {
   template <typename Pending>
   std::shared_ptr<Pending> decode_request(ByteView encoded, bool can_share_reply);
   void handle_read(std::shared_ptr<PendingRead> pending);
-  /// Adds the timestamp locks on `range` that `read` must wait for to its blockers.
-  void check_timestamp_locks(const AttemptHeader& header, program::KeyRangeView range,
-                             Preemption preemption, RangeRead& read);
   void schedule_read(std::shared_ptr<PendingRead> pending);
   void prefetch_items(const site::Read& request, PrefetchStage stage) const;
   void handle_validate(const std::shared_ptr<PendingValidation>& pending);

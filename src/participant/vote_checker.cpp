@@ -105,9 +105,9 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
 void VoteChecker::check_timestamp_locks(const PreparedAttempt& attempt, VoteCheck& check) {
   for (const Intent& intent : attempt.intents) {
     check.key = intent.operation.key;
-    conflicts_.clear_timestamp_conflicts(
+    check.blockers = conflicts_.revoke_timestamp_locks(
         attempt.header, {check.key, {}}, LockTable::kPendingTimestamp,
-        attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked, check.blockers);
+        attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked);
     if (!check.blockers.empty()) {
       return;
     }

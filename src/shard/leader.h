@@ -207,7 +207,7 @@ class Leader final : public state::StateObserver {
   OutcomeService outcomes_{context_, link_, coordinator_};
   CatalogService catalog_service_;
   PublishService publishes_{context_, link_, catalog_, ingest_};
-  TableService tables_{context_, link_};
+  TableService tables_{context_, link_, conflicts_.get_locks()};
   StreamService streams_{context_, link_, programs_.get_catalogs()};
   CursorService cursors_{context_, link_, catalog_};
   RecoveryService recovery_{

@@ -118,7 +118,9 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
           [&](protocol::UpdateCursor& body) { cursors_.handle_update(caller, body); },
           [&](protocol::Unsubscribe& body) { streams_.remove_subscription(peer, body.request_id); },
           [&](protocol::Scan& body) { handling = tables_.handle_scan(caller, body); },
-          [&](protocol::DescribeSnapshot& body) { tables_.handle_describe(caller, body); },
+          [&](protocol::DescribeSnapshot& body) {
+            handling = tables_.handle_describe(caller, body);
+          },
           // The shard handles the other requests on any replica.
           [](auto&) {}),
       request);

@@ -9,8 +9,9 @@
 
 namespace firmdb::shard {
 
-TableService::TableService(site::LeaderContext& context, ClientLink& link)
-    : context_(context), link_(link) {
+TableService::TableService(site::LeaderContext& context, ClientLink& link,
+                           const participant::LockTable& locks)
+    : context_(context), link_(link), locks_(locks) {
   if (context.state.retention.retained_until > context.node.now.wall) {
     context.log.retain_snapshot(context.state.clock.oldest_readable, protocol::kScanRetention);
   }
@@ -78,6 +79,7 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
   const program::KeyRange range{std::max(prefix, request.start_key),
                                 program::make_prefix_end(prefix)};
   participant::RangeRead read{.store = context_.state.rows,
+                              .locks = locks_,
                               .reader = participant::Reader::make_snapshot({}, request.timestamp),
                               .step_offset = context_.node.steps.get_offset(),
                               .forward_offset = context_.log.get_forward_offset(),
@@ -121,8 +123,8 @@ bool TableService::is_arming_undecided() const {
   return is_found;
 }
 
-void TableService::handle_describe(const Caller& caller,
-                                   const protocol::DescribeSnapshot& request) {
+Handling TableService::handle_describe(const Caller& caller,
+                                       const protocol::DescribeSnapshot& request) {
   const Timestamp timestamp =
       request.timestamp == Timestamp{} ? context_.log.assign_timestamp() : request.timestamp;
   protocol::SnapshotReply reply{request.request_id,
@@ -131,7 +133,12 @@ void TableService::handle_describe(const Caller& caller,
                                                              : caller.make_denial("take a backup")};
   if (reply.error) {
     link_.send_reply(caller.peer, reply);
-    return;
+    return Handling::kDone;
+  }
+  // Invariant: after the reply, this site proposes nothing at or below a requested timestamp.
+  if (std::ranges::any_of(locks_.get_timestamps(),
+                          [&](const auto& lock) { return lock.second <= request.timestamp; })) {
+    return Handling::kDeferred;
   }
   state::ArmingPage page = context_.state.arming.read_page(request.after_arming_sequence);
   for (program::ArmingChange& change : page.changes) {
@@ -163,6 +170,7 @@ void TableService::handle_describe(const Caller& caller,
         reply.state.is_arming_undecided = is_arming_undecided();
         link_.send_reply(peer, reply, 0);
       });
+  return Handling::kDone;
 }
 
 }  // namespace firmdb::shard

@@ -1,6 +1,7 @@
 // Serves Scan and DescribeSnapshot requests, which read a snapshot outside any transaction.
 #pragma once
 
+#include "participant/lock_table.h"
 #include "shard/client_link.h"
 #include "site/leader_context.h"
 
@@ -8,10 +9,10 @@ namespace firmdb::shard {
 
 class TableService {
  public:
-  TableService(site::LeaderContext& context, ClientLink& link);
+  TableService(site::LeaderContext& context, ClientLink& link, const participant::LockTable& locks);
 
   Handling handle_scan(const Caller& caller, protocol::Scan& request);
-  void handle_describe(const Caller& caller, const protocol::DescribeSnapshot& request);
+  Handling handle_describe(const Caller& caller, const protocol::DescribeSnapshot& request);
 
  private:
   /// Keeps the snapshot readable for protocol::kScanRetention, also under a later leader.
@@ -22,6 +23,7 @@ class TableService {
 
   site::LeaderContext& context_;
   ClientLink& link_;
+  const participant::LockTable& locks_;
   /// Of this term's latest state::RetentionRecord: its time, and when it is applied.
   WallTime retained_until_;
   std::uint64_t retention_entry_count_ = 0;

@@ -283,15 +283,11 @@ void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
       reads_.is_full() || participant::is_system_key(request.range.begin)) {
     return;
   }
-  if (locks_.has_timestamp_locks() &&
-      !locks_.list_timestamp_conflicts(transaction_, request.range, snapshot_).empty())
-      [[unlikely]] {
-    return;
-  }
   const bool is_bounded = !request.range.is_point();
   if (!local_read_) {
     local_read_.emplace(participant::RangeRead{
         .store = context_.state.rows,
+        .locks = locks_,
         .reader = participant::Reader::make_snapshot(transaction_, snapshot_),
         .step_offset = context_.node.steps.get_offset(),
         .forward_offset = context_.log.get_forward_offset(),

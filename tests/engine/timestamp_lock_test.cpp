@@ -111,6 +111,41 @@ TEST_F(TimestampLockTest, EquallyCriticalReaderWaitsAndSeesTheWrite) {
   EXPECT_EQ(get_counter("preemptions"), 0);
 }
 
+TEST_F(TimestampLockTest, ScanAboveTheLockHasTheWrite) {
+  const Submission writer = start_locked_writer();
+  run_for(3ms);
+  const auto page = std::get<ScanPage>(clients[3]->run_request<Result<ScanPage>>(
+      &client::ClientCore::scan_table, ScanRequest{3, "feeder"}));
+  EXPECT_EQ(page.rows.at(0), (Row{3, 0, expect_copy(writer)}));
+  EXPECT_GT(page.timestamp, writer.answer->value->decision.timestamp);
+}
+
+TEST_F(TimestampLockTest, BackupAboveTheLockWaitsForTheVote) {
+  const Submission writer = start_locked_writer();
+  run_for(3ms);
+  const auto describe_snapshot = [&](Timestamp timestamp) {
+    return std::get<SnapshotState>(clients[3]->run_request<Result<SnapshotState>>(
+        &client::ClientCore::describe_snapshot, SnapshotRequest{3, timestamp}));
+  };
+  const Timestamp timestamp = describe_snapshot({}).timestamp;
+  ASSERT_EQ(count_locks(3), 1);
+  describe_snapshot(timestamp);
+  const WallTime described_at = cluster.get_time();
+  EXPECT_LT(wait_for_answer(writer).timestamp, timestamp);
+  const Timeline& timeline = writer.answer->value->decision.timeline;
+  EXPECT_GT(described_at, timeline.started_at + timeline.executed + (kRoundTrip / 2));
+}
+
+TEST_F(TimestampLockTest, SilentHomeLosesItsLock) {
+  query_rows(3, kReadTarget);
+  start_locked_writer();
+  faults.isolate_sites({0}, Direction::kBoth, 1s);
+  run_for(3ms);
+  const Submission reader = submit_sql(3, kReadTarget, kOptions);
+  EXPECT_THAT(wait_for_answer(reader), is_committed());
+  EXPECT_LT(reader.get_latency(), 40ms);
+}
+
 TEST_F(TimestampLockTest, MoreCriticalReaderTakesTheLockAtOnce) {
   query_rows(3, kReadTarget);
   const Submission writer = start_locked_writer();
