@@ -8,3 +8,18 @@
 - **Fix:** It adopts the delay but keeps its window, which grows only by probing. The same calls took at most 89 ms, and none missed its deadline.
 - **Tests:** `engine.NarrowSiteLinkTest.SessionsThatShareTheLinkDoNotProlongItsQueue`.
 - **Cost:** After a narrow route has become longer, its window grows by an eighth in each round trip instead of at once.
+
+## It returned
+
+Four more bytes in a prepare failed the test again. Each session still adopted the others' queue as its base within one round, and then probed 4 ms above it.
+A session now waits before it adopts a delay. The slowest critical call, over 12 to 16 seeds:
+
+| Wait, ms | Slowest call, ms | A link that became longer and narrower, Mbit/s of 10 |
+|---|---|---|
+| 0 | 85 to 139 | Over 8.5 |
+| 100 | 74 to 90 | Over 8.5 |
+| **200** | 62 to 82 | Over 8.5 |
+| 500 | 53 to 66 | 8.25 |
+| 1,500 | 44 to 49 | Under 8.5 |
+
+Shrinking the window further during the wait gained nothing (57 to 73 ms with 500).

@@ -11,6 +11,8 @@ constexpr double kEngageLossRatio = 0.2;
 constexpr Duration kTargetDelay = milliseconds(4);
 /// Extra delay that lasts this long without engaging the limit is a longer route.
 constexpr Duration kBaseLifetime = std::chrono::seconds(2);
+/// So is delay that remains this long at the least limit.
+constexpr Duration kRouteChangeTime = milliseconds(200);
 /// The serialization and queueing that the base round trip may include.
 constexpr Duration kBaseError = milliseconds(1);
 constexpr std::size_t kMinBytes = 4096;
@@ -74,6 +76,7 @@ void CongestionWindow::update_limit(Duration elapsed) {
   } else if (!round_.is_blocked || limit_bytes_ == kMaxBytes) {
     limit_bytes_ = std::min(limit_bytes_ + (limit_bytes_ / kIdleGrowthDivisor), kMaxBytes);
   } else if (queue_delay < kTargetDelay) {
+    unexplained_time_ = {};
     limit_bytes_ = std::max(limit_bytes_, compute_limit(kProbeGain * rate));
   } else if (previous_round_trip_ - base_round_trip_ >= kTargetDelay) {
     reduce_limit(rate);
@@ -85,8 +88,12 @@ void CongestionWindow::reduce_limit(double rate) {
   const std::size_t min_limit_bytes = compute_limit(link_rate_ / 2);
   if (limit_bytes_ <= min_limit_bytes) {
     // This session's traffic cannot be the cause of the delay that remains. That of another one on
-    // the link can, so the limit grows only by probing.
-    base_round_trip_ = round_.min_round_trip;
+    // the link can, so that gets time to drain, and the limit then grows only by probing.
+    unexplained_time_ += round_.min_round_trip;
+    if (unexplained_time_ >= kRouteChangeTime) {
+      base_round_trip_ = round_.min_round_trip;
+      unexplained_time_ = {};
+    }
     return;
   }
   // A stall also lowers `rate`, but the link has carried a full window in each round trip.

@@ -57,6 +57,8 @@ class CongestionWindow {
   /// The round trip without queueing, and when it was last observed.
   Duration base_round_trip_ = Duration::max();
   MonotonicTime base_time_;
+  /// How long a queue has remained at the least limit.
+  Duration unexplained_time_{};
   /// The delivery rate when the limit engaged, or of a faster flight since, in bytes per
   /// microsecond.
   double link_rate_ = 0;
