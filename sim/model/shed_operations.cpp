@@ -1,5 +1,7 @@
 #include "sim/model/shed_operations.h"
 
+#include <algorithm>
+
 #include "sim/model/schema.h"
 
 namespace firmdb::sim {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <thread>
 
+#include "firmdb/blocking.h"
 #include "program/time_text.h"
 #include "protocol/client_messages.h"
 #include "session/catalog_cache.h"
@@ -116,6 +117,23 @@ TEST_F(CopyTest, InputWithinTheRowLimitIsAtomicUnlessItHasTooManyValues) {
   EXPECT_THROW(load_rows(kRowCount - 1, 1), session::SqlError);
   ASSERT_EQ(query_integer("SELECT count(*) FROM plan"), 0);
   EXPECT_EQ(load_rows(kRowCount, 40), kRowCount);
+}
+
+TEST_F(CopyTest, OneStatementDeletesMoreRowsThanOneSiteMay) {
+  start_cluster(make_test_config(3, 1));
+  apply_definitions(kItemTable);
+  std::string data;
+  for (int index = 0; index < 3 * 2049; ++index) {
+    data += fmt::format("{}\t{}\n", index % 3, index / 3);
+  }
+  const auto table = session::CatalogCache(get_client()).get_table("item");
+  session::CopyLoader(get_client(), *table, {}, data).insert_in_batches({.timeout = 20s});
+  const auto run_sql = [&](const char* statement) {
+    return BlockingClient(get_client()).execute_sql(statement, {}, {.timeout = 20s}).decision;
+  };
+  EXPECT_THAT(run_sql("DELETE FROM item").error.message, testing::HasSubstr("2048 rows at site 0"));
+  EXPECT_EQ(run_sql("DELETE FROM item WHERE id > 0").result.affected_row_count, 3 * 2048);
+  EXPECT_EQ(query_integer("SELECT count(*) FROM item"), 3);
 }
 
 TEST_F(CopyTest, WideInputWithinTheLimitsOfATransactionIsAtomic) {

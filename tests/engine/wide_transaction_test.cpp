@@ -203,7 +203,7 @@ TEST_F(WideTransactionTest, ValidationAgreesWithTheInterpreterOnWholeRows) {
   for (int iteration = 0; iteration < 150; ++iteration) {
     const std::string shed = sql::expand_text(grammar, "@S", random);
     const std::string write = sql::expand_text(grammar, "@W", random);
-    SCOPED_TRACE(shed + " after " + write);
+    SCOPED_TRACE(fmt::format("{} and {}", shed, write));
     const auto format_for = [](const std::string& statement, const char* table) {
       return fmt::format(fmt::runtime(statement), table);
     };

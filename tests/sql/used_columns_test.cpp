@@ -15,6 +15,7 @@ CREATE TABLE u (site int, id int, e int, f int, PRIMARY KEY (site, id)) WITH (si
 CREATE PROCEDURE add_total(amount bigint) LANGUAGE plpgsql AS $$
 BEGIN UPDATE u SET f = f + amount WHERE site = 0 AND id = 0; END $$;)";
 
+// NOLINTBEGIN(bugprone-suspicious-missing-comma): long productions span lines.
 const Grammar kGrammar = {
     {'i', {"0", "1", "2"}},
     {'n', {"0", "1", "2", "5", "(-4)", "30"}},
@@ -53,6 +54,7 @@ const Grammar kGrammar = {
       "CREATE RULE r AS ON DELETE TO t WHERE OLD.@c > 1 DO ALSO "
       "SELECT trigger_transaction(add_total(OLD.@c), coupling => 'deferred');"}},
 };
+// NOLINTEND(bugprone-suspicious-missing-comma)
 
 /// `padding_count` columns precede the used ones.
 TestDatabase make_database(int padding_count) {
@@ -77,6 +79,7 @@ void put_random_rows(TestDatabase& database, int padding_count, std::mt19937& ra
 
 std::vector<std::pair<Row, std::optional<Criticality>>> list_children(const Transaction& parent) {
   std::vector<std::pair<Row, std::optional<Criticality>>> children;
+  children.reserve(parent.effects.triggers.size());
   for (const program::Trigger& trigger : parent.effects.triggers) {
     children.emplace_back(trigger.invocation.arguments, trigger.criticality);
   }
