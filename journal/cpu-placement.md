@@ -173,3 +173,41 @@ election timeout removed the overload's 7 elections and gained nothing (63.4%); 
 latency, so the launcher does. Of two runs, one passed and one failed with 8 leader changes, 6 of them at one site.
 Another run had 4 at one site. That looks like the chain described above, each successor moving to a stalled leader CPU, but I did
 not trace it. Keeping a new leader on its follower CPU for a while is untried.
+
+## Shedding on shared CPUs
+
+With more shards than the launcher can give a CPU, 18 sites shed three quarters of two classes while their leaders were 55% busy. Any wait of 1.3 ms counted as a full
+shortage for 200 ms, and such waits never ceased. But every milder policy had given `overload.toml` bursts of late answers (`credits.md`).
+
+The report's worst windows showed that those bursts were single events: up to 2,200 top-class misses in each of two consecutive 100 ms, with a normal median around them and no election.
+The kernel looks for an idle CPU when a thread wakes. A saturated leader never sleeps, so I guessed that it stays on a CPU with another busy thread until the periodic balancer acts. I did not trace the scheduler, but a sleep of 30 us in each
+iteration removed the bursts. One run for each figure, on a quiet machine, in % on time from the top class down. The shortage goes from 0 to 1 over the given shares of time spent waiting for a CPU.
+
+| Shortage | Sleep | `overload` | Its worst 100 ms, top-class misses | 18 sites at 200,000/s |
+|---|---|---|---|---|
+| Any wait of 1.3 ms (before) | No | 100, 14 | 0; one run in four had a burst | 100, 89, 23, 15 |
+| 25 to 50% | No | 95.9, 32 | 1,281 | |
+| 15 to 35% | No | 96.8, 29 | 2,013 | 99.85, 99.3, 95, 82 (2% steal) |
+| 10 to 20%, over 100 ms | No | 98.2, 27 | 2,198 | 99.995, 99.9, 99.1, 95.5 |
+| The same, with a peak that lasts over 1 s | No | 99.3, 16; 99.66, 21 | 1,646; 961 | 100, 99.3, 93, 86 |
+| 10 to 20%, over 100 ms | Yes | 99.995, 18; 99.98, 19 | 22; 60, both at the first burst's start | 99.99, 99.9, 98.4, 87 |
+| That, and one wait of 4 ms counts fully | Yes | 99.955, 12; 99.956, 18 | 118; 121, the same | 100, 99.95, 98.6, 90 |
+
+**Wrong guesses.** I took the bursts for an oscillation of the controller, but a slower one had them too. And I expected a faster reaction to cure the storm's start. It cannot: the first 8 ms admit 50 ms of work.
+The old signal had avoided that only by being at 1 during the calm too. So credits now recover from a shortage quickly only while they are in use.
+
+"Cores idle" was partly the mean's doing. `overload.toml` has 8.4 of 12 cores over a run of which 40% is calm, so at its peak the 11 usable CPUs are nearly full, and its second class needs cheaper work, not another policy.
+
+## A saturated hub
+
+`hub.toml` on 8 shards at 250,000/s had seemed to lose its lowest class to credits (11 to 21%). Without steal it has 75%, as before them, and all eight leaders are 97% busy. About a third of their time sends 17,700 datagrams a second.
+
+| Change, one run each | Lowest class, % | Checks, % | Top p50, ms |
+|---|---|---|---|
+| None | 75.0 | 62 | 26.2 |
+| Three times the credits | 64.8 | 71 | 27.0 |
+| Iterations of 0.9 ms while saturated | 63.0 | 61 | 30.3 |
+| A send thread with up to three followers on a CPU, instead of two (kept) | 84.8 | 66 | 27.1 |
+| Both of the last two | 68.8 | 61 | 30.9 |
+
+Longer iterations sent a fifth fewer datagrams and still committed less, as in `loop-pacing.md`.

@@ -143,3 +143,15 @@ So the sequential hops and log writes matter more than `contended_hosts` shows. 
 
 `growth` had the largest gap at 974354f: 77.3% against a limit of 99.7%, with half of its misses refused before they were tried. Credits and the reserve have replaced what refused them. What share is on time now, and what are the
 remaining misses? Only 96 machines can run that load, and two runs on them answer it.
+
+## Growth on 96 machines, at 50489420
+
+Two runs on 96 machines of 6 virtual CPUs, with the bare probe. Both are void for send lag, and neither had a violation other than late answers. The reports were not kept, so the stage times and each thread's shares are missing.
+
+| Run | Top class, % | Its limit, % | Late answers |
+|---|---|---|---|
+| 974354f, on other machines | 77.3 | 99.7 | |
+| First | 90.3 | 98.4 | 11,776 |
+| Second | 93.1 | 99.4 | 5,262 |
+
+The lowest class had 62 to 67%. The last sites were last because their machines stalled, up to 46% of the time. The misses are 6 and 11 times the limit's, against 76 times before and a goal of 2.
