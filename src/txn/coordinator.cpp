@@ -59,7 +59,6 @@ Transaction& Coordinator::add_transaction(TransactionInfo&& info) {
   Transaction& transaction = transactions_.insert(info.id);
   transaction.info = std::move(info);
   transaction.timeline.started_at = get_time();
-  restart_budget_.add_transaction();
   transaction.ticket = {std::min(transaction.info.criticality, kMaxCriticality),
                         transaction.info.depth == 0 && !transaction.info.id.is_from_client()};
   return transaction;
@@ -134,16 +133,13 @@ void Coordinator::refuse_transaction(Transaction& transaction, Error error) {
 
 void Coordinator::restart_transaction(Transaction& transaction, Error error_if_denied,
                                       bool is_charged) {
-  // Some transactions must run twice, such as all but one of the children under a hold-off. A site
-  // that sheds nothing can afford that.
-  is_charged = is_charged &&
-               (transaction.timeline.attempt_count > 1 || context_.node.policy.admission_level > 0);
+  const sched::LoadPolicy& policy = context_.node.policy;
+  const bool is_shed = is_charged && transaction.get_criticality() <
+                                         std::min(policy.admission_level, policy.top_criticality);
   // An inherited interactive transaction is at its first statement, which its client replays.
   if (transaction.timeline.attempt_count >= kMaxAttemptCount ||
       (error_if_denied.reason != Reason::kLeaderChanged &&
-       (transaction.is_interactive() ||
-        (is_charged && !restart_budget_.try_restart(transaction.get_criticality(),
-                                                    context_.node.policy.top_criticality))))) {
+       (transaction.is_interactive() || is_shed))) {
     context_.node.metrics.increment(Counter::kRestartsDenied);
     abort_transaction(transaction, std::move(error_if_denied));
     return;

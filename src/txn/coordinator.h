@@ -3,7 +3,6 @@
 // must not use it afterwards.
 #pragma once
 
-#include "sched/restart_budget.h"
 #include "txn/execution.h"
 #include "txn/result_collector.h"
 
@@ -65,6 +64,7 @@ class Coordinator final : private DeciderListener {
   /// These three require can_abort().
   void abort_transaction(Transaction& transaction, Error error);
   void refuse_transaction(Transaction& transaction, Error error);
+  /// A restart with `is_charged` is new work, so it is denied in a class that the site sheds.
   /// `is_charged` may be false only for a cause that a transaction has a few times at most.
   void restart_transaction(Transaction& transaction, Error error_if_denied, bool is_charged = true);
   /// Commits an attempt that writes nothing.
@@ -147,7 +147,6 @@ class Coordinator final : private DeciderListener {
   state::StableMap<TransactionId, Transaction> transactions_;
   /// That of the latest firing with one, for its siblings.
   std::shared_ptr<const state::EpisodeLink> recent_link_;
-  sched::RestartBudget restart_budget_;
   Decider decider_{context_, context_.state.home_blocks, *this};
   Admission admission_{context_, *this, execution_};
   Execution execution_;

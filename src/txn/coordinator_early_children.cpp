@@ -52,7 +52,7 @@ bool Coordinator::try_repeat_early_failure(Transaction& child, Reason reason) {
   return true;
 }
 
-// The attempt has had no effect and cannot recur, so it takes nothing from the restart budget.
+// The attempt has had no effect and cannot recur, so overload does not deny its restart.
 void Coordinator::run_after_parent(Transaction& child) {
   release_attempt(child);
   if (child.parent_state == ParentState::kLogged) {

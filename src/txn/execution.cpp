@@ -530,15 +530,15 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
     case site::Cause::kNeedsExactRead:
       context_.node.metrics.increment(Counter::kExactFallbacks);
       coordinator_.restart_transaction(*transaction,
-                                       {Reason::kOverload, "the restart budget is exhausted"},
+                                       {Reason::kOverload, "the site is too busy for a restart"},
                                        std::exchange(transaction->needs_exact_reads, true));
       break;
     case site::Cause::kMispredicted:
       speculator_.restart_transaction(*transaction);
       break;
     case site::Cause::kReadingArrived:
-      coordinator_.restart_transaction(*transaction,
-                                       {Reason::kStaleReading, "the restart budget is exhausted"});
+      coordinator_.restart_transaction(
+          *transaction, {Reason::kStaleReading, "the site is too busy for a restart"});
       break;
     case site::Cause::kGuardFailed:
       if (rejection.attempt.has_slot()) {

@@ -6,7 +6,7 @@
 namespace firmdb::txn {
 namespace {
 
-/// The attempts up to this one may each find further rows to lock, without the restart budget.
+/// The attempts up to this one may each find further rows to lock, even under overload.
 constexpr std::uint8_t kMaxUnchargedAttempts = 3;
 /// A larger attempt that is validated does not record its rows in case of a failure.
 constexpr std::size_t kMaxPlannedWriteBytes = std::size_t{8} << 10U;

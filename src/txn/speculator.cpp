@@ -24,7 +24,7 @@ void Speculator::record_cells(ShardId sender, std::span<const program::CellValue
 }
 
 // Invariant: a failed speculative guard is never the transaction's error. Its restarts are bounded
-// by kMaxMispredictions and replace reads, so they take nothing from the restart budget.
+// by kMaxMispredictions and replace reads, so overload does not deny them.
 void Speculator::restart_transaction(Transaction& transaction) {
   context_.node.metrics.increment(site::Counter::kMispredictions);
   if (++transaction.misprediction_count >= kMaxMispredictions) {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "sched/peak_level.h"
-#include "sched/restart_budget.h"
 
 namespace firmdb::sched {
 namespace {
@@ -65,17 +64,6 @@ TEST(RunQueue, TheTopClassIsTheHighestOfTheLastMinute) {
   EXPECT_EQ(queue.get_top_criticality(), 12);
   queue.push_task(4, {}, MonotonicTime(60s), [] {});
   EXPECT_EQ(queue.get_top_criticality(), 4);
-}
-
-TEST(RestartBudget, DeniesLessCriticalWorkFirstAndRefills) {
-  RestartBudget budget;
-  while (budget.try_restart(0, kMaxCriticality)) {
-  }
-  EXPECT_TRUE(budget.try_restart(1, kMaxCriticality));
-  for (int count = 0; count < 10; ++count) {
-    budget.add_transaction();
-  }
-  EXPECT_TRUE(budget.try_restart(0, kMaxCriticality));
 }
 
 TEST(PeakLevel, RisesAtOnceAndFallsAfterTheHoldTime) {
