@@ -37,7 +37,7 @@ std::string make_expression_rules() {
 std::string make_read_and_write(std::string_view locking_clause) {
   return fmt::format(
       "SELECT used INTO v FROM item WHERE site = 0 AND id = 0 {};"
-      "UPDATE item SET used = v + 1 WHERE site = 0 AND id = 0;",
+      "UPDATE item SET used = (7 * v + 1) % 1000 WHERE site = 0 AND id = 0;",
       locking_clause);
 }
 
@@ -59,7 +59,7 @@ std::vector<Scenario> make_reading_scenarios() {
       {.name = "sensors",
        .resource = "reading backlog",
        .operation = Operation::kReading,
-       .first_rate_per_s = 200'000,
+       .first_rate_per_s = 100'000,
        .sensor_count = 1'000'000,
        .readings_per_publish = 200},
       {.name = "firings",

@@ -17,11 +17,14 @@ constexpr std::int64_t kChangesPerAcknowledgement = 100;
 constexpr Duration kSubscriptionTimeout = 30s;
 
 constexpr const char* kDefinitions = R"(
-CREATE TABLE opened (site integer, id integer, PRIMARY KEY (site, id)) WITH (site_column = site);
+CREATE TABLE breaker (site integer, id integer, last_trip integer, trip_count bigint,
+  PRIMARY KEY (site, id)) WITH (site_column = site);
 CREATE TABLE fault (site integer, id integer, sampled_at timestamptz, PRIMARY KEY (site, id))
   WITH (site_column = site, time_column = sampled_at, valid_for = '500ms');
 CREATE PROCEDURE trip(p integer) LANGUAGE plpgsql AS $$ BEGIN
-  INSERT INTO opened VALUES (0, p), (1, p), (2, p);
+  FOR s IN 0..2 LOOP
+    UPDATE breaker SET last_trip = p, trip_count = trip_count + 1 WHERE site = s AND id = p % 300;
+  END LOOP;
 END $$;
 CREATE RULE protect AS ON UPDATE TO fault WHERE NEW.id >= 0 DO ALSO SELECT
   trigger_transaction(trip(NEW.id), criticality => 15, deadline => '{}us', repeat => 'once'))";
@@ -34,8 +37,11 @@ TripSource::TripSource(const std::filesystem::path& cluster_file, std::uint64_t 
   get_or_throw(BlockingClient(client).apply_definitions(
                    fmt::format(fmt::runtime(kDefinitions), kTimeout.count())),
                "define the trips");
+  query_rows(client,
+             "DO $$ BEGIN FOR i IN 0..899 LOOP "
+             "INSERT INTO breaker VALUES (i % 3, i / 3, NULL, 0); END LOOP; END $$");
   const Future<bool> subscription;
-  client.follow_changes({.cursor = kCursor, .tables = {"opened"}},
+  client.follow_changes({.cursor = kCursor, .tables = {"breaker"}},
                         {.on_record = [this](std::uint64_t sequence,
                                              Change&& change) { handle_change(sequence, change); },
                          .on_live =
@@ -79,7 +85,11 @@ void TripSource::submit_trip() {
 }
 
 void TripSource::handle_change(std::uint64_t sequence, const Change& change) {
-  if (Clock::now() <= deadlines_.at(std::get<std::int64_t>(change.row.at(1)))) {
+  const auto* id = std::get_if<std::int64_t>(&change.row.at(2));
+  if (id == nullptr) {
+    return;
+  }
+  if (Clock::now() <= deadlines_.at(*id)) {
     ++on_time_count_;
   }
   if (++received_count_ % kChangesPerAcknowledgement == 0) {
@@ -89,12 +99,11 @@ void TripSource::handle_change(std::uint64_t sequence, const Change& change) {
 
 bool TripSource::verify_rows() {
   const std::int64_t min_count = received_count_;
-  const std::vector<Row> totals =
-      query_rows(thread_.get_client(0), "SELECT count(*), sum(id) FROM opened GROUP BY site", {},
-                 kMaxCriticality);
-  return totals.empty() ? min_count == 0
-                        : std::ranges::count(totals, totals.front()) == kOverloadSiteCount &&
-                              std::get<std::int64_t>(totals.front().front()) >= min_count;
+  const std::vector<Row> totals = query_rows(
+      thread_.get_client(0), "SELECT sum(trip_count), sum(last_trip) FROM breaker GROUP BY site",
+      {}, kMaxCriticality);
+  return std::ranges::count(totals, totals.at(0)) == kOverloadSiteCount &&
+         std::get<std::int64_t>(totals.front().front()) >= min_count;
 }
 
 }  // namespace firmdb::bench

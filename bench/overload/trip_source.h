@@ -1,4 +1,4 @@
-// The critical work beside an overload. A trip inserts a row at each site, and is on time if an
+// The critical work beside an overload. A trip updates a row at each site, and is on time if an
 // actuator at site 0 receives that change by the deadline. A reading fires every second one, and a
 // client calls the others.
 #pragma once
