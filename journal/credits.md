@@ -116,7 +116,7 @@ The top class had been losing its time in the readings' backlog, so running fewe
 - A node that is too slow even to match a storm's conditions still delays all readings.
 - A waiting request is resent after a failover, so a new leader reads more of them at once. A simulated node reads them all before its first heartbeat, and at 31 us a unit it is then deposed, repeatedly. A server
   sends overdue heartbeats between batches.
-- Restarts keep their own budget.
+- Restarts keep their own budget. It was deleted later.
 - `hub` commits about 4,700 top-class actions a second on a simulated shard that serves 11,000 without the other classes' refusals and the readings.
 
 ## The final policy against the one with a weight
@@ -132,3 +132,65 @@ These alternated on one quiet machine. The weighted policy lets each credit of t
 So the kept policy also has late answers under overload, in one of four runs. The policy before credits had none in three, with 1.2% of the second class. The cause of those bursts is not known.
 
 Two promises lost their tests with the mechanisms that credits replaced: that a short or recurring stall sheds nothing, and the level that a site announces to the others.
+`admission_level_test.cpp` has them again.
+
+## Credits reach the client
+
+The figures of this section and the next are single runs on a host with 35 to 45 runnable threads on 32 CPUs, so peaks vary by a third between runs.
+
+With credits, `firmdb-bench increments` collapsed past its capacity. At 250,000 offered a second, a profile of the leader showed why:
+
+| | Before | After |
+|---|---|---|
+| Receiving, queueing and refusing | 65% of the thread | 17% |
+| Running tasks | Under 6% | 18% |
+| Messages received for each attempt | 96 | 2.2 |
+| Lost leaderships | 36 | 0 |
+| Commits a second, without and with `RETURNING` | 86,000 and 7,000 | 153,000 and 110,000 |
+| Late answers | 55,000 | 0 |
+
+The client's back-off waited for a refusal, and credits had delayed that by half of the timeout. Until then it sent everything, and resent what had waited 50 ms. One batch of 32 datagrams
+held thousands of requests and outlasted the election timeout, and after each election all were sent again. Heartbeats now go out between datagrams; I did not measure that apart.
+
+| Option | Verdict |
+|---|---|
+| Refuse at once, as before credits | A burst that fits its deadlines is refused again |
+| A fixed window at the client | It caps a distant client, and waits for locks fill it |
+| Send in proportion to the answers | Low before a burst, and zero in a stall |
+| A mark on each answer | It arrives only with a commit, and also slows a client that gets its fair share |
+| **The leader reports how many of a client's requests wait** | The client sets its limit below what it has outstanding. That is idempotent, so it needs no notion of a round trip |
+
+**Wrong guess:** a report at any 32 waiters. A block returns dozens of credits at once, so the leader's queue ran empty, it announced no level, and less critical work started in the gaps. The report now needs a wait of 12 ms.
+
+**Wrong guess:** a limit that doubles each 50 ms. A publish is refused after 25 ms, so the limit grew as fast as the leader served, and it refused 6,000 publishes a second for 4,000 stored. With growth
+in the square of the time, goodput at ten times the capacity rose from 56 to 104% of the peak.
+
+## The table
+
+`firmdb-bench overload` overloads 15 resources. Its first run failed most of the rows below. Cells are goodput in % of the peak, and trips on time in %, at 2 and 10 times the peak.
+
+| Row | First | Cause | Change | Then |
+|---|---|---|---|---|
+| `readings` | 117, 51; 98, 100 | Receiving the excess | Publishers have the client's limit | 144, 104; 100, 100 |
+| `sensors` | 0, 0; 78, 45 | Both queues were full, so each reading was stale when stored. A poll took 3 ms | After a refusal, each queue allows 25 ms. Readings below the top class get 1 ms of a poll | 113, 95; 90, 98 |
+| `firings` | 22, 3; 99.9, 98.8, with 53,000 late outcomes | Tasks yielded to readings of their own criticality and had 5% of the thread. So 37,000 firings were made for 8,000 started | Tasks yield only to more critical readings, or to a backlog of 50 ms. A rule whose firings are overdue is skipped | 107, 30; 100, 100, none late |
+| `expiries` | 57, 6; 100, 51, with 4 elections | Each excess event was made and refused, and two hash maps of all sensors grew in one step | The same skip, and maps that grow in steps | 15 to 146, 15; 100, 100 |
+| `reads` | 7, 26; 100, 100 | The flow window limited the link, which nothing counted as narrow. 26,000 replies a second were computed and dropped | The window counts. A read waits at its home while the link back is full | 143, 153; 100, 100 |
+| `link` | 88, 55; 89, 83 | The link's level changed only each 20 ms, in which a flood filled it for 200 ms | It is updated in each poll | 95, 98; 100, 100 |
+| `clients` | 17, 0; 72, 48 | The socket is first in, first out. Beyond 25 ms, clients take the leader for lost, and add their load through the followers | Replies report a socket delay of 5 ms | 12 or 84; 59 or 93 |
+
+The trips of `link` also changed. They were inserts at first, which need a read and a validation, and so twice the round trips of the usual update. The later figures of `firings` and `link` include that gain.
+
+**Wrong guess:** a backlog needs only 25 ms. A storm's first samples cost far more than its later ones, and `StarvedStormTest` lost readings that it could store. The short limit now follows a refusal.
+
+A client resends a publish after 50 ms, and the leader recognized only the copies of undecoded ones. In a simulated flood, it decoded 40% of the rows twice. It now also ignores the copies of those in a backlog.
+
+`firings` and `expiries` cannot keep 80% at ten times their peak. Each event needs a reading, which then exceeds the site's capacity for readings too, and a skip with its outcome costs a third of a commit.
+Refusing those readings would raise the figure, but a rule of low criticality would then make its table stale.
+
+`clients` needs a socket for critical clients. The limit keeps the shared one short only if it acts before that delay reaches 25 ms.
+
+| Mechanism | Without it | Verdict |
+|---|---|---|
+| The restart budget | One row at 2, 10 and 100 times its capacity has 100, 102 and 97%, against 100, 105 and 100%. A restart locks its reads, so the lock queue bounds it | Deleted. A class that is shed does not restart |
+| The exemption of rare rules | Not measured. A rule's own waiters are fair among rules, but a firing for another site has none, and the shared clock would skip it behind any storm | Kept |

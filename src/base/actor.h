@@ -154,6 +154,8 @@ class Network {
   /// From 0 to 1, which means that the Actor's thread has recently waited for a CPU an eighth of
   /// the time or more.
   [[nodiscard]] virtual double get_cpu_shortage() const { return 0; }
+  /// How long the latest message has waited in its socket.
+  [[nodiscard]] virtual Duration get_receive_delay() const { return {}; }
 };
 
 /// Runs slow work, such as SQL compilation, outside the Actor's thread.

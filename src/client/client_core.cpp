@@ -377,8 +377,8 @@ class Core final : public ClientCore {
     publisher_.poll();
     report_connection();
     context_.run_deferred_callbacks();
-    MonotonicTime next_time =
-        std::min({context_.poll_sessions(), requests_.get_next_time(), streams_.get_next_time()});
+    MonotonicTime next_time = std::min({context_.poll_sessions(), requests_.get_next_time(),
+                                        streams_.get_next_time(), publisher_.get_next_time()});
     for (HomeShard& home : homes_) {
       next_time = std::min(next_time, home.transactions.get_next_time());
       home.is_ready.store(home.session.has_leader() && home.clock.has_sample(),

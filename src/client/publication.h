@@ -37,6 +37,8 @@ struct Publication {
     std::size_t pending_row_count = 0;
     /// A sample of a later publication waits for one of these.
     bool has_successor = false;
+    /// Its next batch waits for the RequestLimit of the table and shard.
+    bool is_waiting = false;
     /// Rows were not queued because the shard is unreachable.
     bool has_refused_rows = false;
     /// See protocol::Publish.

@@ -226,6 +226,11 @@ void Publisher::route_rows(const PublicationPointer& publication, std::vector<Ro
 }
 
 void Publisher::poll() {
+  if (std::exchange(next_release_time_, MonotonicTime::max()) != MonotonicTime::max()) {
+    for (auto& [key, window] : windows_) {
+      release_waiters(key.second, window);
+    }
+  }
   // Each table gets a share, so a large publication delays only those of its own table.
   for (auto entry = routing_.begin(); entry != routing_.end();) {
     std::deque<UnroutedPublication>& waiting = entry->second;
@@ -377,9 +382,50 @@ MonotonicTime Publisher::get_expiry(const Publication& publication) const {
 
 void Publisher::send_batches(const PublicationPointer& publication, ShardId shard) {
   Publication::ShardQueue& queue = publication->queues.at(shard);
+  if (queue.is_waiting || queue.unsent_batches.empty()) {
+    return;
+  }
+  Window& window = windows_[{publication->schema->id, shard}];
+  if (!window.waiters.empty() || !try_send_batches(publication, shard, window)) {
+    queue.is_waiting = true;
+    window.waiters.emplace_back(publication, context_.get_time());
+    next_release_time_ = context_.get_time();
+  }
+}
+
+void Publisher::release_waiters(ShardId shard, Window& window) {
+  const MonotonicTime now = context_.get_time();
+  while (!window.waiters.empty()) {
+    const auto [publication, queued_at] = window.waiters.front();
+    Publication::ShardQueue& queue = publication->queues.at(shard);
+    const bool is_refused =
+        !queue.unsent_batches.empty() &&
+        window.wait_limit.try_refuse_item(
+            now - queued_at, protocol::get_max_publish_wait(publication->schema->valid_for), now);
+    if (!is_refused && !try_send_batches(publication, shard, window)) {
+      next_release_time_ = now + RequestLimit::kPollInterval;
+      return;
+    }
+    window.waiters.pop_front();
+    queue.is_waiting = false;
+    if (is_refused) {
+      std::vector<Sample> samples;
+      handle_response(publication, shard, samples, protocol::make_publish_refusal(get_site(shard)));
+    }
+  }
+}
+
+bool Publisher::try_send_batches(const PublicationPointer& publication, ShardId shard,
+                                 Window& window) {
+  RequestLimit& limit = window.limit;
+  Publication::ShardQueue& queue = publication->queues.at(shard);
   std::list<Publication::Batch>& batches = queue.unsent_batches;
   const std::size_t window_size = kMaxBatchesInFlight * (queue.has_successor ? 2 : 1);
   for (; !batches.empty() && queue.in_flight_count < window_size; batches.pop_front()) {
+    if (!is_closed_ && limit.is_reached(context_.get_time())) {
+      return false;
+    }
+    limit.add_request();
     ++queue.in_flight_count;
     const auto samples = std::make_shared<std::vector<Sample>>(std::move(batches.front().samples));
     scratch_.clear();
@@ -400,10 +446,21 @@ void Publisher::send_batches(const PublicationPointer& publication, ShardId shar
                           .column_hash = publication->column_hash,
                           .first_term = context_.use_session(shard).get_leader_term(),
                           .published_at = publication->published_at},
-        [this, publication, shard, samples](const Result<protocol::PublishReply>& response) {
+        [this, publication, shard, samples,
+         &window](const Result<protocol::PublishReply>& response) {
+          if (const auto* reply = std::get_if<protocol::PublishReply>(&response);
+              reply != nullptr && reply->has_backlog) {
+            window.limit.reduce_limit(1, context_.get_time());
+            if (reply->error) {
+              window.wait_limit.record_refusal(context_.get_time());
+            }
+          }
+          window.limit.remove_request();
+          --publication->queues.at(shard).in_flight_count;
           handle_response(publication, shard, *samples, response);
         });
   }
+  return true;
 }
 
 void Publisher::handle_response(const PublicationPointer& publication, ShardId shard,
@@ -411,7 +468,6 @@ void Publisher::handle_response(const PublicationPointer& publication, ShardId s
                                 const Result<protocol::PublishReply>& response) {
   PublishResult& result = publication->result;
   Publication::ShardQueue& queue = publication->queues.at(shard);
-  --queue.in_flight_count;
   SampleOrder::QueueList released{{publication, shard}};
   for (const Sample& sample : samples) {
     order_.prefetch_sensor(sample);

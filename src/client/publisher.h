@@ -4,7 +4,9 @@
 #include <deque>
 #include <map>
 
+#include "client/request_limit.h"
 #include "client/sample_order.h"
+#include "sched/wait_limit.h"
 
 namespace firmdb::client {
 
@@ -21,9 +23,10 @@ class Publisher {
   /// Reports the publications that now wait only for unreachable sites. If that is the home site,
   /// those that wait for a newer route use the cached one.
   void handle_outage();
-  /// Routes this poll's share of the waiting rows.
+  /// Routes this poll's share of the waiting rows, and sends or refuses the waiting batches.
   void poll();
   [[nodiscard]] bool has_waiting_rows() const { return !routing_.empty(); }
+  [[nodiscard]] MonotonicTime get_next_time() const { return next_release_time_; }
   /// Routes all waiting rows, so that closing the RequestTable reports their publications.
   void close();
 
@@ -33,6 +36,14 @@ class Publisher {
     std::vector<Row> rows;
     /// The rows before this index are routed.
     std::size_t next_index = 0;
+  };
+
+  /// The requests for one table and shard.
+  struct Window {
+    RequestLimit limit;
+    sched::WaitLimit wait_limit;
+    /// Oldest first, because a site stores a sensor's samples in order.
+    std::deque<std::pair<PublicationPointer, MonotonicTime>> waiters;
   };
 
   /// Routes or rejects the oldest of `unrouted_` for `table`.
@@ -49,6 +60,9 @@ class Publisher {
   void expedite_predecessor(const Sample& sample);
   [[nodiscard]] MonotonicTime get_expiry(const Publication& publication) const;
   void send_batches(const PublicationPointer& publication, ShardId shard);
+  /// Returns false if the limit of `window` holds a batch back.
+  bool try_send_batches(const PublicationPointer& publication, ShardId shard, Window& window);
+  void release_waiters(ShardId shard, Window& window);
   void handle_response(const PublicationPointer& publication, ShardId shard,
                        std::vector<Sample>& samples,
                        const Result<protocol::PublishReply>& response);
@@ -76,6 +90,9 @@ class Publisher {
   /// What the publications in the background occupy.
   std::size_t background_request_count_ = 0;
   std::size_t background_bytes_ = 0;
+  std::map<std::pair<program::TableId, ShardId>, Window> windows_;
+  /// MonotonicTime::max() if no publication waits in a window.
+  MonotonicTime next_release_time_ = MonotonicTime::max();
   SampleOrder order_;
   ByteWriter scratch_;
 };

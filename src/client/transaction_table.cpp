@@ -22,8 +22,6 @@ constexpr Duration kSilentSiteExpiryDelay = 11ms;
 /// After the deadline the answer exists, so a lost one is requested again at this interval.
 constexpr Duration kOverdueResendInterval = 6ms;
 
-/// A window's limit also grows between answers.
-constexpr Duration kReleaseInterval = 1ms;
 /// Beyond this share of max_outstanding_requests, a new waiter displaces the oldest of its window.
 constexpr double kMinWaiterShare = 0.25;
 constexpr double kWaiterSharePerCriticality = 1.0 / 32;
@@ -168,17 +166,18 @@ void TransactionTable::start_step(Entry& entry, ExecuteMode mode, std::string te
   enter_window(entry, windows_[{request.criticality, source}]);
 }
 
-void TransactionTable::enter_window(Entry& entry, RequestWindow& window) {
+void TransactionTable::enter_window(Entry& entry, Window& window) {
   const MonotonicTime now = context_.get_time();
   entry.window = &window;
-  if (find_oldest_waiter(window) == nullptr && window.try_take_slot(now)) {
+  if (find_oldest_waiter(window) == nullptr && !window.limit.is_reached(now)) {
+    window.limit.add_request();
     start_request(entry);
     return;
   }
   entry.waits_until = now + sched::get_max_wait(entry.ticket.deadline - now);
   schedule_timer(entry);
-  window.get_waiters().push_back({entry.ticket.id, now});
-  next_release_time_ = std::min(next_release_time_, now + kReleaseInterval);
+  window.waiters.emplace_back(entry.ticket.id, now);
+  next_release_time_ = std::min(next_release_time_, now + RequestLimit::kPollInterval);
   // Waiters leave room for the client's other operations, and for more critical waiters.
   const double max_share =
       kMinWaiterShare + (kWaiterSharePerCriticality * entry.ticket.criticality);
@@ -189,15 +188,15 @@ void TransactionTable::enter_window(Entry& entry, RequestWindow& window) {
 }
 
 void TransactionTable::leave_window(Entry& entry) {
-  RequestWindow* const window = std::exchange(entry.window, nullptr);
+  Window* const window = std::exchange(entry.window, nullptr);
   if (window != nullptr && !std::exchange(entry.waits_until, std::nullopt)) {
-    window->release_slot();
+    window->limit.remove_request();
   }
 }
 
-TransactionTable::Entry* TransactionTable::find_oldest_waiter(RequestWindow& window) {
-  for (auto& waiters = window.get_waiters(); !waiters.empty(); waiters.pop_front()) {
-    if (const auto found = entries_.find(waiters.front().id); found != entries_.end()) {
+TransactionTable::Entry* TransactionTable::find_oldest_waiter(Window& window) {
+  for (auto& waiters = window.waiters; !waiters.empty(); waiters.pop_front()) {
+    if (const auto found = entries_.find(waiters.front().first); found != entries_.end()) {
       return &found->second;
     }
   }
@@ -209,25 +208,29 @@ void TransactionTable::release_waiters() {
   next_release_time_ = MonotonicTime::max();
   for (auto& [key, window] : windows_) {
     while (find_oldest_waiter(window) != nullptr) {
-      if (!window.try_take_slot(now)) {
-        next_release_time_ = now + kReleaseInterval;
+      if (window.limit.is_reached(now)) {
+        next_release_time_ = now + RequestLimit::kPollInterval;
         break;
       }
-      if (const auto found = entries_.find(window.take_next_waiter(now)); found != entries_.end()) {
+      // As in sched::WaitQueue, a long queue serves its newest entry.
+      const bool is_overdue = now - window.waiters.front().second > sched::kMaxQueueDelay;
+      const auto next = is_overdue ? std::prev(window.waiters.end()) : window.waiters.begin();
+      const auto found = entries_.find(next->first);
+      window.waiters.erase(next);
+      if (found != entries_.end()) {
+        window.limit.add_request();
         found->second.waits_until.reset();
         start_request(found->second);
-      } else {
-        window.release_slot();
       }
     }
   }
 }
 
-// The other half stays at the leader, so that its thread does not idle.
+// The others stay at the leader, so that its thread does not idle.
 void TransactionTable::handle_backlog(const protocol::Backlog& backlog) {
   if (const auto found = entries_.find(backlog.id);
       found != entries_.end() && found->second.window != nullptr) {
-    found->second.window->reduce_limit(backlog.waiting_count / 2, context_.get_time());
+    found->second.window->limit.reduce_limit(backlog.waiting_count / 4, context_.get_time());
   }
 }
 
@@ -321,7 +324,7 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
   }
   if (answer.decision.error.reason == Reason::kOverload &&
       answer.decision.timeline.attempt_count == 0 && found->second.window != nullptr) {
-    found->second.window->reduce_limit(1, context_.get_time());
+    found->second.window->limit.reduce_limit(1, context_.get_time());
   }
   leave_window(found->second);
   if (answer.decision.status == Status::kRefused && found->second.statements.is_replaying()) {

@@ -4,10 +4,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 
 #include "client/context.h"
-#include "client/request_window.h"
+#include "client/request_limit.h"
 #include "client/statement_log.h"
 #include "client/timer_heap.h"
 
@@ -39,6 +40,12 @@ class TransactionTable {
   void close();
 
  private:
+  /// The first requests of one procedure and criticality.
+  struct Window {
+    RequestLimit limit;
+    /// Oldest first, with the time at which each was added. Some may have ended.
+    std::deque<std::pair<TransactionId, MonotonicTime>> waiters;
+  };
   struct Entry {
     TransactionTicket ticket;
     Callback<TransactionResult> callback;
@@ -58,8 +65,8 @@ class TransactionTable {
     bool may_commit = false;
     /// Reported if the complete answer does not arrive.
     std::unique_ptr<Decision> abridged_decision;
-    /// Set while the first request waits in this window, or holds one of its slots.
-    RequestWindow* window = nullptr;
+    /// Set while the first request waits in this window, or counts in its limit.
+    Window* window = nullptr;
     /// Set while it waits. It is refused then.
     std::optional<MonotonicTime> waits_until;
     Duration resend_interval{};
@@ -70,12 +77,12 @@ class TransactionTable {
   /// Returns nullptr if the transaction is refused.
   Entry* add_entry(const TransactionTicket& ticket, Callback<TransactionResult> callback);
   void start_step(Entry& entry, protocol::ExecuteMode mode, std::string text, Row arguments);
-  /// Sends the first request once `window` has a slot for it.
-  void enter_window(Entry& entry, RequestWindow& window);
+  /// Sends the first request once the limit of `window` allows it.
+  void enter_window(Entry& entry, Window& window);
   void leave_window(Entry& entry);
   /// Returns nullptr if no transaction waits in `window`.
-  Entry* find_oldest_waiter(RequestWindow& window);
-  /// Sends the waiting requests that have a slot now.
+  Entry* find_oldest_waiter(Window& window);
+  /// Sends the waiting requests that their limits allow now.
   void release_waiters();
   /// Sends the next request at once, and restarts the resend timer.
   void start_request(Entry& entry);
@@ -94,7 +101,7 @@ class TransactionTable {
   Map entries_;
   TimerHeap<Map> timers_{entries_};
   /// By criticality and a short hash of the procedure's name.
-  std::map<std::pair<Criticality, std::uint8_t>, RequestWindow> windows_;
+  std::map<std::pair<Criticality, std::uint8_t>, Window> windows_;
   /// MonotonicTime::max() if no transaction waits in a window.
   MonotonicTime next_release_time_ = MonotonicTime::max();
 };

@@ -282,6 +282,16 @@ bool Connection::is_window_open(Priority priority) const {
          in_flight_.count_transit_bytes(priority) < congestion_.get_limit_bytes();
 }
 
+// The peer's window bounds the rate of a wide link.
+Priority Connection::get_min_prompt_priority(Duration max_delay) const {
+  const Duration round_trip = std::max(get_round_trip().value_or(Duration()), Duration(1));
+  const std::size_t capacity_bytes =
+      std::min(congestion_.get_capacity_bytes(max_delay).value_or(SIZE_MAX),
+               peer_window_bytes_ * std::max<std::size_t>(max_delay / round_trip, 1));
+  return queue_.get_byte_count() > capacity_bytes ? queue_.find_min_priority_within(capacity_bytes)
+                                                  : 0;
+}
+
 std::size_t Connection::get_spare_bytes(Priority priority, Duration max_delay,
                                         std::size_t max_bytes) const {
   if (const std::optional<std::size_t> capacity_bytes = congestion_.get_capacity_bytes(max_delay)) {

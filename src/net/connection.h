@@ -59,10 +59,7 @@ class Connection {
   [[nodiscard]] const PathMtu& get_path_mtu() const { return mtu_; }
   [[nodiscard]] std::size_t get_in_flight_bytes() const { return in_flight_.get_byte_count(); }
   /// See Network::get_min_prompt_priority().
-  [[nodiscard]] Priority get_min_prompt_priority(Duration max_delay) const {
-    const std::optional<std::size_t> capacity_bytes = congestion_.get_capacity_bytes(max_delay);
-    return capacity_bytes ? queue_.find_min_priority_within(*capacity_bytes) : 0;
-  }
+  [[nodiscard]] Priority get_min_prompt_priority(Duration max_delay) const;
   /// How many bytes the kernel may get as one segmented buffer. A traffic shaper passes such a run
   /// at once and then pauses, which would hide the rate of a narrow link.
   [[nodiscard]] std::size_t get_max_run_bytes() const {

@@ -286,6 +286,8 @@ double Endpoint::get_cpu_shortage() const {
   return loop_->is_paced ? loop_->pacer.get_cpu_shortage() * loop_->saturation.get_ratio() : 0;
 }
 
+Duration Endpoint::get_receive_delay() const { return loop_->context.receive_delay; }
+
 std::size_t Endpoint::get_backlog_bytes(PeerId peer) const {
   const Peer* found = loop_->transport.get_peers().find_peer(peer);
   if (found == nullptr) {

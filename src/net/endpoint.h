@@ -68,6 +68,7 @@ class Endpoint final : public Network, public BackgroundExecutor {
   [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
                                             std::size_t max_bytes) const override;
   [[nodiscard]] double get_cpu_shortage() const override;
+  [[nodiscard]] Duration get_receive_delay() const override;
   void submit_work(std::function<void()> work, std::function<void()> completion) override;
   void submit_request_work(Criticality criticality, std::function<void()> work,
                            std::function<void()> completion) override;

@@ -61,6 +61,8 @@ struct LoopContext {
   Instant now;
   std::chrono::nanoseconds tick_at_refresh{};
   int messages_since_refresh = 0;
+  /// See Network::get_receive_delay().
+  Duration receive_delay{};
   /// Set during an iteration.
   Actor* actor = nullptr;
   std::function<void(std::string_view)> error_handler;

@@ -173,6 +173,7 @@ void Transport::handle_record(Peer& peer, SessionKeys& keys, ByteView datagram,
     handle_renewal_request(peer, keys);
     return;
   }
+  context_.receive_delay = session.last_received - arrived_at;
   const auto deliver_message = [&](ByteView message) {
     ++context_.counters.messages_received;
     context_.actor->on_message(peer.id, message, context_.get_message_instant());

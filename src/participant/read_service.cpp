@@ -225,7 +225,10 @@ void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
       active->request.lock_deadline.reset();
     }
     conflicts_.resume_waiter(active->waiter);
-  } else {
+  } else if (request.header.criticality >=
+                 context_.router.get_link_level(request.header.get_home()) ||
+             is_locking(request)) {
+    // Otherwise the reply would only wait for the link. Home repeats the request.
     schedule_read(std::move(pending));
   }
 }

@@ -6,6 +6,7 @@
 // is the sender's. Every request is idempotent, and is sent again when the leader changes.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <variant>
@@ -154,7 +155,20 @@ struct PublishReply {
   /// At a site with several shards: at least the versions of the rows. The client's next
   /// transaction may run at a shard whose clock is behind.
   Timestamp clock{};
+  /// The client should send fewer requests for this table.
+  bool has_backlog = false;
 };
+
+/// How long a publish may wait for its turn, at its client and again at the leader.
+inline Duration get_max_publish_wait(Duration valid_for) {
+  return std::clamp<Duration>(valid_for / 2, std::chrono::milliseconds(20),
+                              std::chrono::seconds(1));
+}
+
+inline Error make_publish_refusal(SiteId site) {
+  return {Reason::kOverload,
+          "site " + std::to_string(site) + " receives more readings than it can store"};
+}
 
 enum class ExecuteMode : std::uint8_t {
   /// A whole transaction; `text` is a procedure name. Answered by Answer.

@@ -57,27 +57,40 @@ bool FiringLimiter::is_rare_rule(program::RuleId rule) {
   return true;
 }
 
+bool FiringLimiter::try_charge_firing(const program::Rule& rule, const program::Table& table,
+                                      const program::Datum* cells, Criticality criticality) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const MonotonicTime free_at =
+      busy_until_[criticality] -
+      sched::get_max_wait(rule.constant_deadline.value_or(table.valid_for));
+  if ((free_at > now || admission_.is_rule_overdue(rule.id, criticality)) &&
+      !is_rare_rule(rule.id)) {
+    return false;
+  }
+  const std::size_t credit_count = program::has_remote_action(rule, cells, context_.get_site())
+                                       ? kCreditsPerHandoff
+                                       : admission_.count_credits(rule.id);
+  const auto cost = std::chrono::ceil<Duration>(credit_count * get_credit_time());
+  for (MonotonicTime& busy_until : std::span(busy_until_).first(criticality + 1)) {
+    // Invariant: a storm's effect ends within a second of its last firing.
+    busy_until = std::min(std::max(busy_until, now) + cost,
+                          now + sched::kMaxWaitTime + sched::CreditPool::kEpochLength);
+  }
+  return true;
+}
+
 bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Table& table,
                                     const program::Datum* cells, ByteView key, Work work) {
-  if (rule.event != program::RuleEvent::kReading ||
-      (!is_delayed_ && !skipped_firings_.has_skipped(key))) {
+  const bool is_expiry = rule.event == program::RuleEvent::kExpiry;
+  if (!is_expiry && (rule.event != program::RuleEvent::kReading ||
+                     (!is_delayed_ && !skipped_firings_.has_skipped(key)))) {
     return false;
   }
   const MonotonicTime now = context_.node.now.monotonic;
   const Criticality criticality = rule.is_shadow ? 0 : evaluate_criticality(rule, cells);
-  const MonotonicTime free_at =
-      busy_until_[criticality] -
-      sched::get_max_wait(rule.constant_deadline.value_or(table.valid_for));
-  if (free_at <= now || is_rare_rule(rule.id)) {
-    const std::size_t credit_count = program::has_remote_action(rule, cells, context_.get_site())
-                                         ? kCreditsPerHandoff
-                                         : admission_.count_credits(rule.id);
-    const auto cost = std::chrono::ceil<Duration>(credit_count * get_credit_time());
-    for (MonotonicTime& busy_until : std::span(busy_until_).first(criticality + 1)) {
-      // Invariant: a storm's effect ends within a second of its last firing.
-      busy_until = std::min(std::max(busy_until, now) + cost,
-                            now + sched::kMaxWaitTime + sched::CreditPool::kEpochLength);
-    }
+  // An expiry event recurs only after valid_for, which the top class must not wait for.
+  if ((is_expiry && context_.node.policy.is_top(criticality)) ||
+      try_charge_firing(rule, table, cells, criticality)) {
     return false;
   }
   skipping_until_[criticality] = now + sched::CreditPool::kEpochLength;

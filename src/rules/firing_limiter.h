@@ -48,6 +48,9 @@ class FiringLimiter {
   SkippedFirings& get_skipped_firings() { return skipped_firings_; }
 
  private:
+  /// Returns false if a firing of `rule` would get no credit in time.
+  bool try_charge_firing(const program::Rule& rule, const program::Table& table,
+                         const program::Datum* cells, Criticality criticality);
   /// `extra_share` is added to the criticality of `rule`.
   bool try_skip_growth(const program::Rule& rule, const program::Datum* cells,
                        std::size_t episode_count, Criticality extra_share);

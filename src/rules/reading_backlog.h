@@ -70,6 +70,10 @@ class ReadingBacklog {
   }
 
   [[nodiscard]] bool is_full() const { return byte_count_ >= kMaxBytes; }
+  /// Whether a reading of a table with `table_rank` may be more critical than the oldest entry.
+  [[nodiscard]] bool can_be_overtaken(Criticality table_rank) const {
+    return table_rank > entries_.front().rank.criticality.value_or(0);
+  }
   /// Entries are numbered from 0.
   [[nodiscard]] std::uint64_t get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] std::uint64_t get_end_sequence() const { return first_sequence_ + entries_.size(); }

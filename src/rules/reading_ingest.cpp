@@ -18,8 +18,6 @@ constexpr std::size_t kMaxIngestBacklogBytes = std::size_t{12} << 20U;
 /// The unapplied samples at which only the tables of the highest rank continue. Transactions of the
 /// top class stop at twice as many bytes.
 constexpr std::size_t kMaxLowerRankBytes = std::size_t{1} << 20U;
-/// About 500 small readings, so that a burst does not delay heartbeats and votes.
-constexpr std::size_t kStoredBytesPerPoll = std::size_t{12} << 10U;
 /// Decoding and storing this many bytes takes as long as a typical task.
 constexpr std::size_t kBytesPerWorkUnit = 128;
 /// A stored sample whose time column is further in the future has been overtaken by a step of its
@@ -297,7 +295,7 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
       (backlogs_.empty() && min_rank == 0) ||
       (catalog.get_rank(table.id) >= min_rank && backlogs_.find_backlog(table.id) == nullptr &&
        !backlogs_.has_backlog(catalog.get_rank(table.id)));
-  if (has_precedence && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
+  if (has_precedence && stored_bytes_in_poll_ < poll_bytes_) {
     store_reading(catalog, table, reading, sensor, !reading.matching_rules.empty());
   } else if (backlogs_.open_backlog(table.id, catalog.get_rank(table.id))
                  .add_reading(reading, catalog, rank_reading(catalog, reading),
@@ -386,15 +384,28 @@ void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog:
   }
 }
 
+void ReadingIngest::begin_poll() {
+  constexpr Duration kMaxPollInterval = std::chrono::milliseconds(1);
+  const MonotonicTime now = context_.node.now.monotonic;
+  const Duration interval = now - std::exchange(polled_at_, now);
+  if (backlogs_.empty() || backlogs_.has_backlog(context_.queue.get_top_criticality())) {
+    poll_bytes_ = kMaxPollBytes;
+  } else {
+    const std::size_t step = poll_bytes_ / 8;
+    poll_bytes_ = std::clamp(interval > kMaxPollInterval ? poll_bytes_ - step : poll_bytes_ + step,
+                             kMaxPollBytes / 4, kMaxPollBytes);
+  }
+}
+
 void ReadingIngest::store_backlog(const program::Catalog& catalog) {
-  while (!backlogs_.empty() && stored_bytes_in_poll_ < kStoredBytesPerPoll) {
+  while (!backlogs_.empty() && stored_bytes_in_poll_ < poll_bytes_) {
     ReadingBacklog* const backlog = backlogs_.select_backlog(get_min_storable_rank(catalog));
     if (backlog == nullptr) {
       break;
     }
     // The other half goes by age, because a critical check may read any of the waiting samples.
     const bool may_overtake =
-        episodes_.get_limiter().is_delayed() && stored_bytes_in_poll_ < kStoredBytesPerPoll / 2;
+        episodes_.get_limiter().is_delayed() && stored_bytes_in_poll_ < poll_bytes_ / 2;
     ReadingBacklog::Entry* const critical = may_overtake ? backlog->find_most_critical() : nullptr;
     ReadingBacklog::Entry& queued = critical != nullptr ? *critical : backlog->front();
     store_entry(catalog, queued);
@@ -403,7 +414,7 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
       backlogs_.erase_empty_backlogs();
     }
   }
-  displaced_bytes_ = backlogs_.empty() ? 0 : std::min(rule_bytes_in_poll_, kStoredBytesPerPoll);
+  displaced_bytes_ = backlogs_.empty() ? 0 : std::min(rule_bytes_in_poll_, poll_bytes_);
   context_.node.work_count += (stored_bytes_in_poll_ - rule_bytes_in_poll_) / kBytesPerWorkUnit;
   stored_bytes_in_poll_ = rule_bytes_in_poll_ = 0;
   episodes_.get_limiter().update_backlog(backlogs_);
@@ -412,10 +423,14 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
 std::uint64_t ReadingIngest::scale_task_limit(std::uint64_t task_limit) const {
   constexpr std::uint64_t kMinTaskCount = 4;
   constexpr Duration kMaxTopDelay = std::chrono::milliseconds(5);
-  std::uint64_t limit = task_limit * (kStoredBytesPerPoll - displaced_bytes_) / kStoredBytesPerPoll;
+  const Criticality top = context_.queue.get_top_criticality();
+  if (!backlogs_.has_backlog(std::min<int>(context_.queue.get_next_criticality() + 1, top)) &&
+      backlogs_.get_delay(context_.node.now.monotonic) < 2 * sched::kMaxQueueDelay) {
+    return task_limit;
+  }
+  std::uint64_t limit = task_limit * (poll_bytes_ - displaced_bytes_) / poll_bytes_;
   // A top class that lacks credits gains nothing from time that makes its own firings late.
-  if (const Criticality top = context_.queue.get_top_criticality();
-      context_.node.policy.admission_level > top && backlogs_.has_backlog(top)) {
+  if (context_.node.policy.admission_level > top && backlogs_.has_backlog(top)) {
     const Duration delay = backlogs_.get_delay(context_.node.now.monotonic);
     limit = limit * kMaxTopDelay / std::max(delay, kMaxTopDelay);
   }
@@ -473,8 +488,7 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
         episodes_.handle_event({catalog, table, program::RuleEvent::kReading, key, event_row_,
                                 reading.sampled_at, version, false, last_data_time},
                                may_have_episodes);
-    const std::size_t rule_bytes = kStoredBytesPerPoll *
-                                   (context_.node.work_count - first_work_count) /
+    const std::size_t rule_bytes = poll_bytes_ * (context_.node.work_count - first_work_count) /
                                    episodes_.get_limiter().get_work_limit();
     stored_bytes_in_poll_ += rule_bytes;
     rule_bytes_in_poll_ += rule_bytes;

@@ -20,14 +20,18 @@ class ReadingIngest {
   /// ones are appended to the log once the present entries of its backlog are.
   void ingest_rows(const program::Catalog& catalog, const program::Table& table,
                    const protocol::Publish& request, protocol::PublishReply& reply);
+  /// Sets this poll's share. Readings below the top class get what fits in about a millisecond,
+  /// because each step of a critical transaction waits for a poll.
+  void begin_poll();
+  [[nodiscard]] std::size_t get_poll_bytes() const { return poll_bytes_; }
   /// Spends the rest of this poll's share on the backlog, and starts the next poll's share.
   void store_backlog(const program::Catalog& catalog);
   [[nodiscard]] bool can_store_backlog(const program::Catalog& catalog) const {
     return !backlogs_.empty() && backlogs_.has_backlog(get_min_storable_rank(catalog));
   }
   [[nodiscard]] const TableBacklogs& get_backlogs() const { return backlogs_; }
-  /// Reduces a poll's limit of tasks as far as firings have reduced its share of readings, because
-  /// a waiting sample may fire a more critical rule than any task.
+  /// Reduces a poll's limit of tasks as far as firings have reduced its share of readings, if a
+  /// waiting sample may fire a more critical rule than any task, or is about to become stale.
   [[nodiscard]] std::uint64_t scale_task_limit(std::uint64_t task_limit) const;
 
   void handle_await(const site::AwaitReading& request);
@@ -35,6 +39,9 @@ class ReadingIngest {
   void expire_waiters();
 
  private:
+  /// About 500 small readings, so that a burst does not delay heartbeats and votes.
+  static constexpr std::size_t kMaxPollBytes = std::size_t{12} << 10U;
+
   /// Its `reading.sampled_at` and `predecessor_time` are steady times.
   struct ValidRow {
     program::Reading reading;
@@ -112,6 +119,8 @@ class ReadingIngest {
   Row event_row_;
   SensorCaches caches_;
   TableBacklogs backlogs_;
+  MonotonicTime polled_at_;
+  std::size_t poll_bytes_ = kMaxPollBytes;
   /// The bytes stored in this poll, plus an equivalent for the rules that they matched.
   std::size_t stored_bytes_in_poll_ = 0;
   std::size_t rule_bytes_in_poll_ = 0;

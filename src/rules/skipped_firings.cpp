@@ -18,22 +18,20 @@ std::size_t count_text_bytes(const program::Invocation& invocation) {
   return byte_count;
 }
 
-absl::string_view to_lookup_key(ByteView key) { return {key.data(), key.size()}; }
-
 }  // namespace
 
 std::vector<SkippedFirings::Group> SkippedFirings::take_groups(
     program::CatalogVersion catalog_version, ByteView key) {
   if (std::exchange(catalog_version_, catalog_version) != catalog_version) {
-    rows_.clear();
+    rows_ = std::make_unique<Rows>();
   }
   if (firings_.empty()) [[likely]] {
-    if (!rows_.empty()) {
-      rows_.erase(to_lookup_key(key));
+    if (RowHashes* const row = find_row(key)) {
+      rows_->erase(*row);
     }
     return {};
   }
-  if (rows_.empty()) {
+  if (rows_->size() == 0) {
     long_actions_.clear();
   }
   std::uint64_t hash = 0;
@@ -42,7 +40,7 @@ std::vector<SkippedFirings::Group> SkippedFirings::take_groups(
                                               static_cast<std::uint32_t>(firing.reason)};
     hash = XXH3_64bits_withSeed(fields.data(), sizeof fields, hash);
   }
-  const bool is_reported = std::exchange(rows_[to_lookup_key(key)], {hash}).firing_hash == hash;
+  const bool is_reported = std::exchange(rows_->find_or_insert(key), {hash}).firing_hash == hash;
   std::vector<Group> groups = is_reported ? std::vector<Group>() : make_groups();
   firings_.clear();
   return groups;
@@ -96,22 +94,22 @@ program::Trigger SkippedFirings::make_trigger(const Group& group, const Row& row
 
 void SkippedFirings::set_match_hash(ByteView key, std::uint64_t match_hash,
                                     std::uint64_t top_match_hash) {
-  if (const auto row = rows_.find(to_lookup_key(key)); row != rows_.end()) {
-    row->second.match_hash = match_hash;
-    row->second.top_match_hash = top_match_hash;
+  if (RowHashes* const row = find_row(key)) {
+    row->match_hash = match_hash;
+    row->top_match_hash = top_match_hash;
   }
 }
 
-bool SkippedFirings::has_skipped(ByteView key) const { return rows_.contains(to_lookup_key(key)); }
+bool SkippedFirings::has_skipped(ByteView key) const { return find_row(key) != nullptr; }
 
 bool SkippedFirings::has_skipped_with_top_match(ByteView key, std::uint64_t top_match_hash) const {
-  const auto row = rows_.find(to_lookup_key(key));
-  return row != rows_.end() && row->second.top_match_hash == top_match_hash;
+  const RowHashes* const row = find_row(key);
+  return row != nullptr && row->top_match_hash == top_match_hash;
 }
 
 bool SkippedFirings::has_skipped(ByteView key, std::uint64_t match_hash) const {
-  const auto row = rows_.find(to_lookup_key(key));
-  return row != rows_.end() && row->second.match_hash == match_hash;
+  const RowHashes* const row = find_row(key);
+  return row != nullptr && row->match_hash == match_hash;
 }
 
 }  // namespace firmdb::rules

@@ -8,6 +8,7 @@
 #include "program/catalog.h"
 #include "program/key.h"
 #include "program/triggers.h"
+#include "state/stable_map.h"
 
 namespace firmdb::rules {
 
@@ -54,12 +55,17 @@ class SkippedFirings {
     std::uint64_t match_hash = 0;
     std::uint64_t top_match_hash = 0;
   };
+  /// It grows in steps, because a rehash would stall the leader.
+  using Rows = state::StableMap<program::Key, RowHashes, ByteView>;
 
+  [[nodiscard]] RowHashes* find_row(ByteView key) const {
+    return rows_->size() > 0 ? rows_->find(key) : nullptr;
+  }
   [[nodiscard]] std::vector<Group> make_groups() const;
 
   std::vector<Firing> firings_;
   /// The rows whose latest event under `catalog_version_` skipped a firing.
-  absl::flat_hash_map<program::Key, RowHashes> rows_;
+  std::unique_ptr<Rows> rows_ = std::make_unique<Rows>();
   /// The argument count of each rule whose action is too long to evaluate for every skip.
   absl::flat_hash_map<program::RuleId, std::size_t> long_actions_;
   program::CatalogVersion catalog_version_ = 0;

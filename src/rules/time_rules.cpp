@@ -58,7 +58,7 @@ void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
   if (intervals != expiry_intervals_) {
     expiry_intervals_ = std::move(intervals);
     unwatched_ranges_ = std::move(ranges);
-    watches_.clear();
+    watches_ = std::make_unique<Watches>();
     expiries_ = {};
     recurring_keys_.clear();
   }
@@ -82,7 +82,7 @@ void TimeRules::watch_reading(const program::Table& table, ByteView key, WallTim
 
 void TimeRules::schedule_event(ByteView key, MonotonicTime event_at,
                                std::optional<Criticality> recurring_criticality) {
-  Watch& watch = watches_[absl::string_view(key.data(), key.size())];
+  Watch& watch = watches_->find_or_insert(key);
   watch.event_at = event_at;
   watch.recurring_criticality = recurring_criticality;
   if (event_at < watch.timer_at) {
@@ -93,12 +93,12 @@ void TimeRules::schedule_event(ByteView key, MonotonicTime event_at,
 
 void TimeRules::handle_timer(const program::Key& key) {
   const MonotonicTime now = context_.node.now.monotonic;
-  const auto watch = watches_.find(key);
-  if (watch == watches_.end() || watch->second.timer_at > now) {
+  Watch* const watch = watches_->find(key);
+  if (watch == nullptr || watch->timer_at > now) {
     return;
   }
-  const auto [event_at, timer_at, criticality] = watch->second;
-  watches_.erase(watch);
+  const auto [event_at, timer_at, criticality] = *watch;
+  watches_->erase(*watch);
   if (event_at > now) {
     schedule_event(key, event_at, criticality);
   } else if (criticality) {
@@ -120,7 +120,7 @@ void TimeRules::raise_recurring_event() {
   }
   const std::uint64_t first_work_count = context_.node.work_count;
   // Otherwise the sensor has reported since.
-  if (!watches_.contains(key)) {
+  if (watches_->find(key) == nullptr) {
     raise_expiry_event(key, context_.node.get_steady_time());
   }
   const double credit_count =

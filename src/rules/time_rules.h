@@ -30,6 +30,7 @@ class TimeRules {
     /// Set if the event recurs: the highest criticality of the rules that the last one matched.
     std::optional<Criticality> recurring_criticality;
   };
+  using Watches = state::StableMap<program::Key, Watch, ByteView>;
   /// Recurring events take turns by table, by Watch::recurring_criticality, and by whether they
   /// retry a failure. So many silent sensors delay only the events that are like theirs.
   using Lane = std::tuple<program::TableId, Criticality, bool>;
@@ -59,7 +60,8 @@ class TimeRules {
   absl::flat_hash_map<program::TableId, ExpiryIntervals> expiry_intervals_;
   /// The key ranges of stored readings that are not watched yet.
   std::vector<program::KeyRange> unwatched_ranges_;
-  absl::flat_hash_map<program::Key, Watch> watches_;
+  /// It grows in steps, because a rehash would stall the leader.
+  std::unique_ptr<Watches> watches_ = std::make_unique<Watches>();
   sched::TimerQueue<program::Key> expiries_;
   /// The keys of `expiries_` that are due, and wait for a poll with time for their firings.
   std::deque<program::Key> due_keys_;

@@ -47,6 +47,10 @@ class RunQueue {
     return policy_ != SchedulingPolicy::kCriticality ||
            (occupied_levels_ >> get_top_criticality()) != 0;
   }
+  /// -1 if the queue is empty, and 0 if the policy ignores criticalities.
+  [[nodiscard]] int get_next_criticality() const {
+    return static_cast<int>(std::bit_width(occupied_levels_)) - 1;
+  }
   [[nodiscard]] std::size_t count_top_tasks() const {
     return count_tasks(get_recent_criticality());
   }

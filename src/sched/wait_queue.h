@@ -99,12 +99,19 @@ class WaitQueue {
     return min_criticality <= get_max_criticality() ? now - levels_[min_criticality].occupied_since
                                                     : Duration();
   }
-  /// The entries with the criticality and source of entry `id`, or 0 if there is no such entry.
-  [[nodiscard]] std::size_t count_source_entries(const TransactionId& id) const {
+  /// Returns nullptr if there is none.
+  [[nodiscard]] const Entry* find_entry(const TransactionId& id) const {
     const auto found = entries_.empty() ? entries_.end() : entries_.find(id);
-    return found != entries_.end()
-               ? levels_[found->second.criticality].sources.at(found->second.source).size()
-               : 0;
+    return found != entries_.end() ? &found->second : nullptr;
+  }
+  /// Returns the first entry of `source` to expire, or nullptr, and the number of its entries.
+  [[nodiscard]] std::pair<const Entry*, std::size_t> find_first_entry(Criticality criticality,
+                                                                      SourceId source) const {
+    const auto found = levels_[criticality].sources.find(source);
+    if (found == levels_[criticality].sources.end()) {
+      return {};
+    }
+    return {&entries_.at(found->second.begin()->second), found->second.size()};
   }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
 

@@ -76,6 +76,7 @@ class ClientForwarder final : public Network {
   [[nodiscard]] std::size_t get_spare_bytes(PeerId peer, Priority priority, Duration max_delay,
                                             std::size_t max_bytes) const override;
   [[nodiscard]] double get_cpu_shortage() const override { return network_.get_cpu_shortage(); }
+  [[nodiscard]] Duration get_receive_delay() const override { return network_.get_receive_delay(); }
 
  private:
   struct Connection {

@@ -18,8 +18,8 @@ struct QueuedPublish {
   PeerId peer{};
   program::TableId table = 0;
   protocol::Publish request;
-  /// It is refused if it still waits then.
-  MonotonicTime expires_at;
+  MonotonicTime queued_at;
+  Duration max_wait{};
 
   [[nodiscard]] std::size_t get_byte_count() const { return sizeof *this + request.rows.size(); }
 };

@@ -5,11 +5,12 @@
 namespace firmdb::shard {
 namespace {
 
-/// A request waits for half of its table's `valid_for`, within these bounds.
-constexpr Duration kMinQueueDelay = std::chrono::milliseconds(20);
-constexpr Duration kMaxQueueDelay = std::chrono::seconds(1);
-/// Several times what a poll stores, so that a backlog collapses before it is stored.
-constexpr std::size_t kDecodedBytesPerPoll = std::size_t{40} << 10U;
+/// Critical requests wait in the same socket, so the others back off beyond this delay.
+constexpr Duration kMaxSocketDelay = std::chrono::milliseconds(5);
+/// A poll decodes this many times what it stores, so that a backlog collapses before it is stored.
+constexpr int kDecodedPercent = 333;
+/// A backlog that has grown for this long takes about sched::kMaxQueueDelay to store.
+constexpr Duration kMaxOverloadedBacklogDelay = sched::kMaxQueueDelay * 100 / kDecodedPercent;
 constexpr std::size_t kMaxPendingReplies = 16'384;
 
 /// Rows for a dropped table fit its replacement if the column names are equal. If `source` is older
@@ -40,6 +41,9 @@ std::optional<Error> check_publish(const Caller& caller, const protocol::Publish
 }  // namespace
 
 Handling PublishService::handle_publish(const Caller& caller, protocol::Publish& request) {
+  if (!backlogged_ids_.empty() && backlogged_ids_.contains({caller.peer, request.request_id})) {
+    return Handling::kDone;
+  }
   const program::Table* table = caller.catalog->find_table(request.table);
   if (std::optional<Error> error = check_publish(caller, request, table)) {
     if (caller.catalog->source.version < request.min_catalog_version) {
@@ -49,10 +53,10 @@ Handling PublishService::handle_publish(const Caller& caller, protocol::Publish&
                                                          .error = std::move(error)});
     return Handling::kDone;
   }
-  const Duration max_delay = std::clamp(table->valid_for / 2, kMinQueueDelay, kMaxQueueDelay);
-  QueuedPublish publish{caller.peer, table->id, std::move(request),
-                        context_.node.now.monotonic + max_delay};
-  if (queue_.empty() && decoded_bytes_in_poll_ < kDecodedBytesPerPoll && can_ingest(table->id)) {
+  is_socket_delayed_ = context_.node.network.get_receive_delay() > kMaxSocketDelay;
+  QueuedPublish publish{caller.peer, table->id, std::move(request), context_.node.now.monotonic,
+                        protocol::get_max_publish_wait(table->valid_for)};
+  if (queue_.empty() && can_decode() && can_ingest(table->id)) {
     ingest_publish(publish);
     return Handling::kDone;
   }
@@ -63,22 +67,38 @@ Handling PublishService::handle_publish(const Caller& caller, protocol::Publish&
   return Handling::kDone;
 }
 
-bool PublishService::can_ingest(program::TableId table) const {
-  const rules::ReadingBacklog* backlog = ingest_.get_backlogs().find_backlog(table);
-  const auto replies = awaiting_backlog_.find(table);
-  return (backlog == nullptr || !backlog->is_full()) &&
-         (replies == awaiting_backlog_.end() || replies->second.size() < kMaxPendingReplies);
+bool PublishService::can_decode() const {
+  return decoded_bytes_in_poll_ < ingest_.get_poll_bytes() * kDecodedPercent / 100;
+}
+
+bool PublishService::can_ingest(program::TableId id) const {
+  const rules::ReadingBacklog* backlog = ingest_.get_backlogs().find_backlog(id);
+  if (backlog == nullptr) {
+    return true;
+  }
+  const auto replies = awaiting_backlog_.find(id);
+  if (backlog->is_full() ||
+      (replies != awaiting_backlog_.end() && replies->second.size() >= kMaxPendingReplies)) {
+    return false;
+  }
+  const MonotonicTime now = context_.node.now.monotonic;
+  const program::Table* table = catalog_->find_table(id);
+  if (table == nullptr || backlog->can_be_overtaken(catalog_->get_rank(id))) {
+    return true;
+  }
+  const auto limit = wait_limits_.find(id);
+  return backlog->get_delay(now) <= (limit != wait_limits_.end() && limit->second.is_overloaded(now)
+                                         ? kMaxOverloadedBacklogDelay
+                                         : protocol::get_max_publish_wait(table->valid_for));
 }
 
 void PublishService::refuse_publish(const QueuedPublish& publish) {
   context_.node.metrics.increment(site::Counter::kPublishesRefused);
   link_.send_reply(
       publish.peer,
-      protocol::PublishReply{
-          .request_id = publish.request.request_id,
-          .error = Error{Reason::kOverload,
-                         fmt::format("site {} receives more readings than it can store",
-                                     context_.get_site())}},
+      protocol::PublishReply{.request_id = publish.request.request_id,
+                             .error = protocol::make_publish_refusal(context_.get_site()),
+                             .has_backlog = true},
       0);
 }
 
@@ -87,7 +107,8 @@ void PublishService::ingest_publish(const QueuedPublish& publish) {
   decoded_bytes_in_poll_ += publish.get_byte_count();
   PendingReply pending{publish.peer,
                        {request.request_id},
-                       pacing_.add_request(publish.peer, context_.node.now.monotonic)};
+                       pacing_.add_request(publish.peer, context_.node.now.monotonic),
+                       catalog_->get_rank(publish.table)};
   if (const program::Table* table = catalog_->find_table(publish.table)) {
     ingest_.ingest_rows(*catalog_, *table, request, pending.reply);
   } else {
@@ -95,6 +116,7 @@ void PublishService::ingest_publish(const QueuedPublish& publish) {
   }
   if (const rules::ReadingBacklog* backlog = ingest_.get_backlogs().find_backlog(publish.table)) {
     pending.end_sequence = backlog->get_end_sequence();
+    backlogged_ids_.emplace(publish.peer, request.request_id);
     awaiting_backlog_[publish.table].push_back(std::move(pending));
   } else {
     await_log(std::move(pending));
@@ -131,6 +153,11 @@ void PublishService::release_replies() {
     if (context_.node.topology.get_shard_count(context_.get_site()) > 1) {
       awaiting_log_.front().reply.clock = context_.log.get_clock();
     }
+    if (!backlogged_ids_.empty()) {
+      backlogged_ids_.erase({awaiting_log_.front().peer, awaiting_log_.front().reply.request_id});
+    }
+    awaiting_log_.front().reply.has_backlog =
+        is_socket_delayed_ && !context_.node.policy.is_top(awaiting_log_.front().rank);
     link_.send_reply(awaiting_log_.front().peer, awaiting_log_.front().reply,
                      std::max<Priority>(context_.node.policy.top_criticality, 1) - 1);
   }
@@ -142,13 +169,15 @@ MonotonicTime PublishService::poll() {
     return MonotonicTime::max();
   }
   const MonotonicTime now = context_.node.now.monotonic;
+  ingest_.begin_poll();
   const auto is_ready = [this](program::TableId table) { return can_ingest(table); };
-  while (!queue_.empty() && decoded_bytes_in_poll_ < kDecodedBytesPerPoll) {
+  while (!queue_.empty() && can_decode()) {
     const std::optional<QueuedPublish> publish = queue_.pop_request(is_ready);
     if (!publish) {
       break;
     }
-    if (publish->expires_at > now) {
+    if (!wait_limits_[publish->table].try_refuse_item(now - publish->queued_at, publish->max_wait,
+                                                      now)) {
       ingest_publish(*publish);
     } else {
       decoded_bytes_in_poll_ += sizeof *publish;

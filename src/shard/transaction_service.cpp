@@ -15,7 +15,6 @@ using protocol::ExecuteMode;
 constexpr std::size_t kMaxInlineValueCount = 2048;
 /// A reading's name is encoded already.
 constexpr std::size_t kReadingBytesPerValue = 64;
-constexpr std::size_t kWaitersPerBacklogReply = 32;
 
 std::size_t count_values(const ResultSet& result) {
   return result.rows.size() * result.columns.size();
@@ -299,8 +298,7 @@ void TransactionService::run_step(txn::Transaction& transaction, protocol::Execu
     const PeerId peer = transaction.client->peer;
     txn::Admission& admission = coordinator_.get_admission();
     admission.submit_transaction(transaction);
-    if (const std::size_t count = admission.count_source_waiters(request.id);
-        count > 0 && count % kWaitersPerBacklogReply == 0) {
+    if (const std::size_t count = admission.count_reported_waiters(request.id); count > 0) {
       link_.send_reply(peer, protocol::Backlog{request.id, static_cast<std::uint32_t>(count)});
     }
   }

@@ -363,6 +363,26 @@ MonotonicTime SiteRouter::send_heartbeats(Heartbeat own) {
   return next_heartbeat_at_;
 }
 
+void SiteRouter::update_link_level(ShardId shard) {
+  constexpr Duration kBacklogHoldTime = std::chrono::seconds(1);
+  Peer& peer = peers_[shard];
+  peer.link_level =
+      std::min(node_.network.get_min_prompt_priority(to_peer_id(make_node_id(shard, peer.leader)),
+                                                     sched::kMaxQueueDelay),
+               node_.policy.top_criticality);
+  if (peer.link_level > 0) {
+    link_backlog_until_ = node_.now.monotonic + kBacklogHoldTime;
+  }
+}
+
+void SiteRouter::update_link_levels() {
+  if (node_.now.monotonic < link_backlog_until_) {
+    for (const ShardId shard : contacts_) {
+      update_link_level(shard);
+    }
+  }
+}
+
 void SiteRouter::send_heartbeat(ShardId shard, Heartbeat& own) {
   const MonotonicTime now = node_.now.monotonic;
   Peer& peer = peers_[shard];
@@ -371,10 +391,7 @@ void SiteRouter::send_heartbeat(ShardId shard, Heartbeat& own) {
     peer.round_trip = *round_trip;
     peer.path_delay.add_sample(*round_trip, now);
   }
-  peer.link_level =
-      std::min(node_.network.get_min_prompt_priority(to_peer_id(make_node_id(shard, peer.leader)),
-                                                     sched::kMaxQueueDelay),
-               node_.policy.top_criticality);
+  update_link_level(shard);
   peer.inquiry_lead = (2 * get_failover_time(shard)) + (3 * peer.round_trip / 2) - kAnswerGrace;
   own.is_needed = now < peer.needed_until;
   own.needs_sessions = now < peer.sessions_needed_until;

@@ -181,8 +181,10 @@ class SiteRouter {
   }
   /// The same for the link alone.
   [[nodiscard]] sched::AdmissionLevel get_link_level(ShardId shard) const {
-    return peers_[shard].link_level;
+    return node_.topology.contains(shard) ? peers_[shard].link_level : 0;
   }
+  /// Call it in each poll, because a flood can overfill a link between two heartbeats.
+  void update_link_levels();
   [[nodiscard]] sched::AdmissionLevel get_max_admission_level() const;
   /// The two nearest neighbors, or other contacts in place of unreachable ones; none if this shard
   /// survives losing any one site.
@@ -333,6 +335,7 @@ class SiteRouter {
   bool observe_term(NodeId sender, state::Term term);
   bool observe_heartbeat(ShardId shard, const Heartbeat& heartbeat);
   void update_reachability(ShardId shard);
+  void update_link_level(ShardId shard);
   void send_heartbeat(ShardId shard, Heartbeat& own);
   [[nodiscard]] std::optional<ShardId> find_recovery_partner(ShardId shard) const;
   void select_witnesses();
@@ -380,6 +383,8 @@ class SiteRouter {
   std::vector<ShardEvent> events_;
   state::ShardList witnesses_;
   Duration relayed_witness_round_trip_{};
+  /// Until then, a link has recently had a backlog.
+  MonotonicTime link_backlog_until_;
   MonotonicTime next_heartbeat_at_;
   /// Since the last heartbeat.
   std::size_t near_deadline_count_ = 0;

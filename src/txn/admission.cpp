@@ -13,6 +13,9 @@ constexpr Duration kMaxBacklogAge = 2 * sched::kMaxQueueDelay;
 /// Above this, the CPUs are better spent on the work that a contact cannot serve.
 constexpr double kMaxIndependentShortage = 0.5;
 constexpr int kMaxRefusalsPerPoll = 256;
+/// A client that backs off must leave a queue, or less critical work would start in its gaps.
+constexpr Duration kMinReportedWait = sched::kMaxQueueDelay / 2;
+constexpr std::size_t kWaitersPerReport = 16;
 /// Background runs are admitted for a little less than all of the time, so their queue stays short.
 constexpr int kBackgroundTimePercent = 110;
 
@@ -85,6 +88,26 @@ void Admission::await_credit(Waiters::Entry entry, sched::ProgramId program, Wal
   }
 }
 
+std::size_t Admission::count_reported_waiters(const TransactionId& id) const {
+  for (const Waiters* waiters : {&waiters_, &background_waiters_}) {
+    if (const Waiters::Entry* entry = waiters->find_entry(id)) {
+      const auto [first, count] = waiters->find_first_entry(entry->criticality, entry->source);
+      return count % kWaitersPerReport == 0 &&
+                     context_.node.now.monotonic - first->queued_at > kMinReportedWait
+                 ? count
+                 : 0;
+    }
+  }
+  return 0;
+}
+
+bool Admission::is_rule_overdue(program::RuleId rule, Criticality criticality) const {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const Waiters& waiters = uses_background(rule) ? background_waiters_ : waiters_;
+  const Waiters::Entry* first = waiters.find_first_entry(get_rank(criticality), rule).first;
+  return first != nullptr && now - first->queued_at > first->expires_at - now;
+}
+
 std::optional<Admission::Waiters::Entry> Admission::take_waiter(const TransactionId& id) {
   std::optional<Waiters::Entry> entry = waiters_.take_entry(id);
   return entry ? std::move(entry) : background_waiters_.take_entry(id);
@@ -138,6 +161,7 @@ void Admission::update_policy(const sched::PollBudget& budget) {
   const MonotonicTime now = context_.node.now.monotonic;
   const sched::RunQueue& queue = context_.queue;
   const double shortage = context_.node.network.get_cpu_shortage();
+  context_.router.update_link_levels();
   const sched::AdmissionLevel contact_level = context_.router.get_max_admission_level();
   const Criticality top = queue.get_top_criticality();
   credits_.update_limits(now, {budget.get_work_cost(), budget.get_slack(), shortage});

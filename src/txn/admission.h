@@ -46,10 +46,12 @@ class Admission {
   /// Logs and counts the refusal of the rule's firing `id`, which has not started.
   void record_refusal(const TransactionId& id, Criticality criticality, Error error);
 
-  /// The waiting work of the criticality and source of `id`, or 0 if `id` does not wait.
-  [[nodiscard]] std::size_t count_source_waiters(const TransactionId& id) const {
-    return waiters_.count_source_entries(id) + background_waiters_.count_source_entries(id);
-  }
+  /// If the client of transaction `id`, which was just submitted, should be told of a backlog: how
+  /// many of its transactions like `id` wait. Otherwise 0.
+  [[nodiscard]] std::size_t count_reported_waiters(const TransactionId& id) const;
+  /// Whether a firing of `rule` has waited for half of the time that it can wait. A further one
+  /// would only displace it.
+  [[nodiscard]] bool is_rule_overdue(program::RuleId rule, Criticality criticality) const;
   /// What a new transaction of `program` takes.
   [[nodiscard]] std::size_t count_credits(sched::ProgramId program) const {
     return costs_.get_cost(program).count_credits();

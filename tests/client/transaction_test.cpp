@@ -68,7 +68,7 @@ TEST_F(TransactionTest, BacklogHoldsCallsUntilAnswersOrTimeFreeTheirSlots) {
   std::vector<TransactionId> ids(6);
   std::ranges::generate(ids, [&] { return submit_call(options); });
   take_requests<Execute>();
-  deliver_reply(kFirstLeader, 1, protocol::Backlog{ids.back(), 4});
+  deliver_reply(kFirstLeader, 1, protocol::Backlog{ids.back(), 8});
   const TransactionId first_waiter = submit_call(options);
   submit_call(options);
   for (std::size_t index = 0; index < 3; ++index) {
@@ -83,7 +83,7 @@ TEST_F(TransactionTest, BacklogHoldsCallsUntilAnswersOrTimeFreeTheirSlots) {
 }
 
 TEST_F(TransactionTest, WaitingCallsLeaveRoomForMoreCriticalOnes) {
-  deliver_reply(kFirstLeader, 1, protocol::Backlog{submit_call(), 2});
+  deliver_reply(kFirstLeader, 1, protocol::Backlog{submit_call(), 4});
   for (std::size_t index = 0; index < 2 * kMaxOutstandingRequests; ++index) {
     submit_call();
   }

@@ -222,5 +222,20 @@ TEST_F(SilentSensorTest, RecurringExpiriesTakeABoundedShareAndDelayNoOtherRule) 
   EXPECT_EQ(list_outcomes("check_main_line").size(), 6);
 }
 
+TEST_F(SilentSensorTest, ExpiriesWithoutACreditAreSkippedAndRecur) {
+  constexpr int kLineCount = 6000;
+  define(R"(CREATE RULE silent AS ON DELETE TO flow DO ALSO SELECT trigger_transaction(
+              shed_pair(1, -1), criticality => 1, deadline => '100ms', repeat => 'once');)");
+  publish_batch({1}, kLineCount);
+  faults.slow_cpus(cluster.list_replicas(0), 3us, 20s);
+  for (int count = 0; count < 40; ++count) {
+    EXPECT_THAT(run_sql(0, "CALL shed(0, 3, -1)", {100ms, kMaxCriticality}), is_committed());
+    run_for(40ms);
+  }
+  EXPECT_GT(get_counter("skipped_firings"), 0);
+  EXPECT_GT(get_load(3, 1) - kInitialLoad, kLineCount * 8 / 10);
+  EXPECT_LE(get_load(3, 1) - kInitialLoad, kLineCount);
+}
+
 }  // namespace
 }  // namespace firmdb::sim

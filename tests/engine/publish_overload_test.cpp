@@ -102,5 +102,54 @@ TEST_F(PublishFloodTest, TripsOfAnotherTableStayOnTime) {
   }));
 }
 
+class LastingFlood : public SensorTest {
+ public:
+  /// Returns the readings of the flood's last second that were stored within half of kValidity.
+  std::uint64_t run_flood(int publishes_per_step) {
+    faults.slow_cpus(cluster.list_replicas(0), 30us, 10s);
+    std::vector<std::pair<WallTime, Future<PublishResult>>> publishes;
+    for (int step = 0, line = 0; step < 160; ++step) {
+      if (step == 60) {
+        publishes.clear();
+        first_refusal_count_ = get_counter("publishes_refused");
+      }
+      for (int count = 0; count < publishes_per_step; ++count) {
+        std::vector<Row> rows(200);
+        std::ranges::generate(rows, [&] { return Row{0, line++, 1.0, cluster.get_time()}; });
+        publishes.emplace_back(cluster.get_time(),
+                               clients[0]->start_request<PublishResult>(
+                                   &client::ClientCore::publish_readings, "flow", std::move(rows)));
+      }
+      run_for(10ms);
+    }
+    run_for(500ms);
+    std::uint64_t fresh_count = 0;
+    for (const auto& [published_at, result] : publishes) {
+      if (result->completed_at < published_at + (kValidity / 2)) {
+        fresh_count += result->value->accepted_count;
+      }
+    }
+    return fresh_count;
+  }
+
+  [[nodiscard]] std::uint64_t count_refusals() const {
+    return get_counter("publishes_refused") - first_refusal_count_;
+  }
+
+ private:
+  void TestBody() override {}
+
+  std::uint64_t first_refusal_count_ = 0;
+};
+
+// The site stores about 8 of these publishes in a step.
+TEST(LastingFloodTest, ReadingsStayFreshAndTheClientRefusesTheExcess) {
+  const std::uint64_t fitting_count = LastingFlood().run_flood(6);
+  EXPECT_EQ(fitting_count, 6 * 200 * 100);
+  LastingFlood flood;
+  EXPECT_GT(flood.run_flood(25), fitting_count);
+  EXPECT_LT(flood.count_refusals(), (25 - 8) * 100 / 4);
+}
+
 }  // namespace
 }  // namespace firmdb::sim
