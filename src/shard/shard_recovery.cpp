@@ -32,7 +32,7 @@ bool ReplicatedShard::handle_later_generation(ShardId sender, const site::Envelo
   // shard was added since, and has no state that depends on that.
   if (leader_ && envelope.term != state::Term{} &&
       is_same_shard(sender, envelope.sender_incarnation) &&
-      is_same_shard(own, envelope.receiver_incarnation)) {
+      (envelope.receiver_incarnation == 0 || is_same_shard(own, envelope.receiver_incarnation))) {
     leader_->get_recovery().adopt_generation(
         {sender, state::to_generation(envelope.sender_incarnation),
          state::to_incarnation(envelope.sender_incarnation), envelope.term});
