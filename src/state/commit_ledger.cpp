@@ -50,7 +50,10 @@ void CommitLedger::add_home_commit(const HomeBlock& block, SlotMask slots, Times
 }
 
 void CommitLedger::append_entry(ShardId peer, const LedgerEntry& entry) {
-  peers_.extend_to(peer);
+  // The default argument of extend_to() allocates.
+  if (!peers_.contains(peer)) [[unlikely]] {
+    peers_.extend_to(peer);
+  }
   PeerLedger& ledger = peers_[peer];
   LedgerChunk& chunk = ledger.open_chunk;
   encode_to(ledger.open_entries, entry);
