@@ -14,10 +14,10 @@ constexpr int kUsageExitCode = 2;
 constexpr std::size_t kMaxPrintedViolations = 3;
 /// Indexed by Variant.
 constexpr std::array kVariantNames{
-    "standard",           "dense_faults", "full_blocks", "contended_guards", "protection_schemes",
-    "partitions",         "one_fault",    "two_faults",  "retries",          "sensor_retirement",
-    "speculative_guards", "membership",   "upgrade",     "wide_sheds",       "live_sensors",
-    "site_recovery"};
+    "standard",     "dense_faults",       "full_blocks", "contended_guards", "protection_schemes",
+    "partitions",   "one_fault",          "two_faults",  "retries",          "sensor_retirement",
+    "history",      "speculative_guards", "membership",  "upgrade",          "wide_sheds",
+    "live_sensors", "site_recovery"};
 
 struct CommandOptions {
   std::string seeds;

@@ -2,6 +2,7 @@
 
 #include "sim/model/live_sensor_rules.h"
 #include "sim/model/speculative_rules.h"
+#include "sim/workloads/frame_workload.h"
 #include "sim/workloads/meter_workload.h"
 
 namespace firmdb::sim {
@@ -238,11 +239,10 @@ void use_live_sensors(Random& random, Scenario& scenario) {
   transactions.interactive_ratio /= 4;
 }
 
-void use_meters(Scenario& scenario) {
+void use_long_sensor_load(Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
   cluster.site_count = std::min<SiteId>(cluster.site_count, 3);
   cluster.placement = Placement::kSameSite;
-  scenario.has_meters = true;
   scenario.load_duration = std::max<Duration>(scenario.load_duration, 5s);
   scenario.transactions.mean_interval = 100ms;
   scenario.sensors.reset();
@@ -305,6 +305,7 @@ void use_shards(Random& random, Scenario& scenario) {
       scenario.shard_range_sizes[table] = random.draw_choice({1, 1, 2});
     }
   }
+  scenario.shard_range_sizes[kFrameTable] = 1;
 }
 
 }  // namespace
@@ -342,7 +343,11 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     scenario.cluster.engine.change_retention_bytes = EngineOptions{}.change_retention_bytes;
     scenario.has_retries = true;
   } else if (variant == Variant::kSensorRetirement) {
-    use_meters(scenario);
+    use_long_sensor_load(scenario);
+    scenario.has_meters = true;
+  } else if (variant == Variant::kHistory) {
+    use_long_sensor_load(scenario);
+    scenario.has_frames = true;
   } else if (variant == Variant::kSpeculativeGuards) {
     use_speculative_guards(random, scenario);
   } else if (variant == Variant::kWideSheds) {

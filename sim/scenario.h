@@ -34,6 +34,8 @@ struct Scenario {
   bool has_retries = false;
   /// Adds the table and workload of sim/workloads/meter_workload.h.
   bool has_meters = false;
+  /// The same for sim/workloads/frame_workload.h.
+  bool has_frames = false;
   /// Adds the rules and operations of sim/model/speculative_rules.h.
   bool has_speculative_rules = false;
   /// Adds an UpgradeOperator.
@@ -67,6 +69,8 @@ enum class Variant : std::uint8_t {
   kRetries,
   /// Sensors that fail, return and are deleted, for long enough that their readings are released.
   kSensorRetirement,
+  /// Queries of ranges and frames of a table's history, for long enough that it is discarded.
+  kHistory,
   /// ON UPDATE rules and branches on values near their thresholds.
   kSpeculativeGuards,
   /// Shards change between 3 and 5 voters about every 100 ms, among the seed's faults.

@@ -90,6 +90,7 @@ bool Simulation::load_database() {
       (scenario_.has_sheds && !apply_script(make_shed_script())) ||
       (scenario_.has_live_sensors &&
        !apply_script(make_live_sensor_script(cluster_.get_site_count()))) ||
+      (scenario_.has_frames && !apply_script(make_frame_script())) ||
       (scenario_.has_meters &&
        !apply_script(make_meter_script(scenario_.cluster.seed / 32 % 2 == 0)))) {
     return false;
@@ -140,6 +141,9 @@ void Simulation::start_workloads(WallTime end_time) {
       const RowKey sensor{client->get_home(), id};
       sensors_.emplace_back(cluster_, *client, sensor, *scenario_.sensors, history_)
           .start(end_time);
+    }
+    if (scenario_.has_frames) {
+      frames_.emplace_back(cluster_, clients_, client->get_home(), history_).start(end_time);
     }
     if (scenario_.has_meters) {
       meters_.emplace_back(cluster_, clients_, client->get_home(), history_).start(end_time);

@@ -6,6 +6,7 @@
 #include "sim/faults/upgrade_operator.h"
 #include "sim/scenario.h"
 #include "sim/workloads/actuator.h"
+#include "sim/workloads/frame_workload.h"
 #include "sim/workloads/meter_workload.h"
 
 namespace firmdb::sim {
@@ -70,6 +71,7 @@ class Simulation {
   std::deque<SensorWorkload> sensors_;
   std::optional<Actuator> actuator_;
   std::deque<MeterWorkload> meters_;
+  std::deque<FrameWorkload> frames_;
 };
 
 }  // namespace firmdb::sim

@@ -70,7 +70,7 @@ bool scan_events(ClientProcess& client, ShardIndex shard_count,
 
 // An expiry rule that keeps firing afterwards prevents the quiescence of drain_work().
 bool Simulation::retire_meters() {
-  if (!meters_.empty()) {
+  if (!meters_.empty() || !frames_.empty()) {
     // No sample or query is in flight any more.
     cluster_.get_scheduler().run_for(
         std::max(injector_.get_repair_time() - cluster_.get_time(), Duration()) + 1500ms);

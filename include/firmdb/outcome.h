@@ -98,6 +98,9 @@ enum class CriticalitySource : std::uint8_t {
 
 /// A reading that a transaction used, or that fired it.
 struct ReadingUse {
+  /// 9999-01-01 00:00:00 UTC.
+  static constexpr WallTime kNoExpiry{Duration(253'370'764'800'000'000)};
+
   std::string table;
   /// Primary key values in declaration order.
   Row key;
@@ -105,6 +108,9 @@ struct ReadingUse {
   WallTime expires_at;
   /// Position of this sample in the serial order.
   Timestamp version{};
+
+  /// The sensor had failed, and last_known() has used its last value, which bounds no deadline.
+  [[nodiscard]] bool is_last_known() const { return expires_at == kNoExpiry; }
 };
 
 /// What a transaction runs and why. Fixed when it is submitted or fired.

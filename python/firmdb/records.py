@@ -15,6 +15,7 @@ class Result:
 
     The transaction's queries with is_reachable() have read nothing at `skipped_sites`.
     After arm_rule() or disarm_rule(), those include the sites that have not confirmed the change.
+    A commit's `last_known_readings` are those of the failed sensors that last_known() has used.
     """
 
     columns: list[str]
@@ -22,6 +23,7 @@ class Result:
     affected_row_count: int
     transaction_id: str
     skipped_sites: tuple[int, ...] = ()
+    last_known_readings: tuple["Reading", ...] = ()
 
 
 @dataclass(slots=True)
@@ -50,6 +52,8 @@ class Reading:
     key: Row
     sampled_at: datetime
     expires_at: datetime
+    is_last_known: bool = False
+    """The sensor had failed, and last_known() has used its last value."""
 
 
 @dataclass(slots=True)

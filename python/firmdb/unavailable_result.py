@@ -16,6 +16,7 @@ class UnavailableResult(Result):
         self.affected_row_count = result.affected_row_count
         self.transaction_id = result.transaction_id
         self.skipped_sites = result.skipped_sites
+        self.last_known_readings = result.last_known_readings
         self._message = message
 
     @property
@@ -31,4 +32,5 @@ class UnavailableResult(Result):
 
     def __reduce__(self) -> tuple[object, ...]:
         fields = (self.affected_row_count, self.transaction_id, self.skipped_sites)
-        return UnavailableResult, (Result(self.columns, [], *fields), self._message)
+        result = Result(self.columns, [], *fields, self.last_known_readings)
+        return UnavailableResult, (result, self._message)

@@ -189,7 +189,8 @@ py::tuple to_tuple(const Row& row) {
 
 py::object to_reading(const ReadingUse& reading) {
   return get_constants().reading(to_text(reading.table), to_tuple(reading.key),
-                                 to_datetime(reading.sampled_at), to_datetime(reading.expires_at));
+                                 to_datetime(reading.sampled_at), to_datetime(reading.expires_at),
+                                 reading.is_last_known());
 }
 
 template <typename Integer>
@@ -258,6 +259,15 @@ py::object to_python(const ResultSet& result, TransactionId id) {
 
 py::object to_python(const Decision& commit, TransactionId id) {
   py::object result = to_python(commit.result, id);
+  if (std::ranges::any_of(commit.readings, &ReadingUse::is_last_known)) {
+    py::list readings;
+    for (const ReadingUse& reading : commit.readings) {
+      if (reading.is_last_known()) {
+        readings.append(to_reading(reading));
+      }
+    }
+    result.attr("last_known_readings") = py::tuple(readings);
+  }
   return commit.error.reason != Reason::kResultUnavailable
              ? result
              : py::module_::import("firmdb.unavailable_result")

@@ -94,6 +94,9 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
   for (const MeterQuery& query : history.meter_queries) {
     transactions.erase(query.answer->value->id);
   }
+  for (const FrameQuery& query : history.frame_queries) {
+    transactions.erase(query.answer->value->id);
+  }
   std::erase_if(transactions, [](const auto& entry) {
     return entry.second.streamed != nullptr &&
            entry.second.streamed->record.info.procedure == kMeterProcedure;

@@ -23,6 +23,8 @@ void check_real_time_order(const Audit& audit);
 void check_readings(const Audit& audit);
 /// P3 and P4: a sensor vanishes from a query, and its episode ends, exactly when it is retired.
 void check_meters(const Audit& audit);
+/// P1 and P3: a query of a history has all of its samples or fails, and no fault loses one.
+void check_frames(const Audit& audit);
 /// P4: children commit only after their parents, and rules fire as their repeat policy states.
 void check_triggers(const Audit& audit);
 /// P4: the rules of sim/model/scheme_rules.h fire and write as their options state.
@@ -40,8 +42,8 @@ void check_events(const Audit& audit);
 inline void check_history(const Audit& audit) {
   for (const auto check :
        {check_atomicity, check_serializability, check_session_order, check_real_time_order,
-        check_readings, check_meters, check_triggers, check_schemes, check_retries, check_streams,
-        check_events, check_timeliness, check_shedding_order}) {
+        check_readings, check_meters, check_frames, check_triggers, check_schemes, check_retries,
+        check_streams, check_events, check_timeliness, check_shedding_order}) {
     check(audit);
   }
 }

@@ -80,6 +80,17 @@ struct MeterQuery {
   [[nodiscard]] bool is_retirement() const { return kind >= MeterQueryKind::kRetireOne; }
 };
 
+/// A query of the history of `site`. Its rows are ids, sample times and levels.
+struct FrameQuery {
+  SiteId site = 0;
+  /// It names the one time `first_time`.
+  bool is_frame = false;
+  bool has_last_known = false;
+  WallTime first_time;
+  WallTime last_time;
+  Future<TransactionResult> answer;
+};
+
 /// A record's number in its shard's own stream. Subscribers merge a site's streams differently.
 struct ShardSequence {
   ShardIndex shard_index = 0;
@@ -176,6 +187,8 @@ struct History {
   std::map<RowKey, SensorHistory> sensors;
   std::map<RowKey, SensorHistory> meters;
   std::deque<MeterQuery> meter_queries;
+  std::map<RowKey, SensorHistory> frames;
+  std::deque<FrameQuery> frame_queries;
   /// One for each site, from a subscriber at that site.
   std::deque<Subscription> subscriptions;
   /// From subscribers that are remote and sometimes paused.

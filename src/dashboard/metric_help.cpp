@@ -124,6 +124,7 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_row_memory_limit_bytes", "Row memory at which all growth is refused"},
     {"firmdb_episodes", "Sensors and timers with an open episode"},
     {"firmdb_episode_memory_bytes", "Estimated memory of open episodes"},
+    {"firmdb_history_bytes", "The part of the row memory that holds the tables' history"},
     {"firmdb_old_version_bytes", "Memory of superseded row versions"},
     {"firmdb_storage_log_syncs_total", "Synchronous log writes"},
     {"firmdb_storage_log_ring_syncs_total",

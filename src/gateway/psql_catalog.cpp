@@ -11,6 +11,7 @@
 
 #include "program/rule_set.h"
 #include "program/value_text.h"
+#include "session/pg_catalog_schema.h"
 #include "session/sql_error.h"
 #include "session/table_constraints.h"
 #include "sql/compiler.h"
@@ -45,15 +46,18 @@ bool matches_pattern(const std::string& query, const std::string& column, const 
   return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
 }
 
-const Table& get_described_table(const std::string& query, const Catalog& catalog) {
+Table get_described_table(const std::string& query, const Catalog& catalog) {
   program::TableId id = 0;
   const std::string condition = find_between(query, "\nWHERE ", "\n").value_or("");
-  if (!absl::SimpleAtoi(find_between(condition, "= '", "'").value_or(""), &id) ||
-      catalog.find_table(id) == nullptr) {
-    throw session::SqlError(session::sqlstate::kUndefinedTable,
-                            fmt::format("no table has OID {}", id));
+  if (absl::SimpleAtoi(find_between(condition, "= '", "'").value_or(""), &id)) {
+    for (const auto& table : session::list_relations(catalog)) {
+      if (table->id == id) {
+        return *table;
+      }
+    }
   }
-  return *catalog.find_table(id);
+  throw session::SqlError(session::sqlstate::kUndefinedTable,
+                          fmt::format("no table has OID {}", id));
 }
 
 Rows list_tables(const std::string& query, const Catalog& catalog) {
@@ -64,7 +68,7 @@ Rows list_tables(const std::string& query, const Catalog& catalog) {
   }
   const std::string kinds = find_between(query, "c.relkind IN (", ")").value_or("");
   Rows rows;
-  for (const auto& table : catalog.tables) {
+  for (const auto& table : session::list_relations(catalog)) {
     const bool is_view = table->kind == TableKind::kSystem;
     if (absl::StrContains(kinds, is_view ? 'v' : 'r') &&
         matches_pattern(query, "c.relname", table->name)) {
@@ -78,7 +82,7 @@ Rows list_tables(const std::string& query, const Catalog& catalog) {
 
 Rows find_tables(const std::string& query, const Catalog& catalog) {
   Rows rows;
-  for (const auto& table : catalog.tables) {
+  for (const auto& table : session::list_relations(catalog)) {
     if (matches_pattern(query, "c.relname", table->name)) {
       rows.push_back({std::int64_t{table->id}, "public"s, table->name});
     }
@@ -94,7 +98,7 @@ Rows describe_table(const std::string& query, const Catalog& catalog) {
 }
 
 Rows describe_columns(const std::string& query, const Catalog& catalog) {
-  const Table& table = get_described_table(query, catalog);
+  const Table table = get_described_table(query, catalog);
   TableConstraints constraints = find_constraints(catalog, table);
   Rows rows;
   for (const program::Column& column : table.columns) {
@@ -106,13 +110,14 @@ Rows describe_columns(const std::string& query, const Catalog& catalog) {
   rows[table.site_column].back() = "site_column"s;
   if (table.kind == TableKind::kReading) {
     rows[table.time_column].back() =
-        "time_column, valid_for " + program::format_value(table.valid_for);
+        "time_column, valid_for " + program::format_value(table.valid_for) +
+        (table.has_history() ? ", history " + program::format_value(table.history) : "");
   }
   return rows;
 }
 
 Rows describe_primary_key(const std::string& query, const Catalog& catalog) {
-  const Table& table = get_described_table(query, catalog);
+  const Table table = get_described_table(query, catalog);
   std::vector<std::string> names;
   names.reserve(table.primary_key.size());
   for (const program::ColumnIndex column : table.primary_key) {
@@ -124,7 +129,7 @@ Rows describe_primary_key(const std::string& query, const Catalog& catalog) {
 }
 
 Rows describe_checks(const std::string& query, const Catalog& catalog) {
-  const Table& table = get_described_table(query, catalog);
+  const Table table = get_described_table(query, catalog);
   Rows rows;
   for (const auto& check : find_constraints(catalog, table).checks) {
     rows.push_back({check.get_name(table.name), check.clause});
@@ -133,7 +138,7 @@ Rows describe_checks(const std::string& query, const Catalog& catalog) {
 }
 
 Rows describe_rules(const std::string& query, const Catalog& catalog) {
-  const Table& table = get_described_table(query, catalog);
+  const Table table = get_described_table(query, catalog);
   Rows rows;
   for (const program::Rule* rule : catalog.rules->list_rules()) {
     if (rule->table == table.id) {

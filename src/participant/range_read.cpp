@@ -1,8 +1,10 @@
 #include "participant/range_read.h"
 
+#include "participant/history_read.h"
 #include "participant/lock_table.h"
 #include "participant/sample_rate.h"
 #include "participant/used_columns.h"
+#include "program/history_rows.h"
 #include "state/row_edit.h"
 
 namespace firmdb::participant {
@@ -12,15 +14,11 @@ constexpr std::size_t kMaxBlockers = 64;
 constexpr std::size_t kMaxPageRows = 16'384;
 constexpr std::size_t kMaxPageBytes = std::size_t{1} << 20U;
 
-bool has_stepped(const RangeRead& read) {
-  return read.step_offset + read.forward_offset > Duration();
-}
-
 /// Returns StoredRow::stored_expiry for a hold-off.
 WallTime convert_hold_off_time(const RangeRead& read, const state::Version& version) {
   // Without a step since its firing's event, the row's own times are exact.
   const WallTime logged_at = version.expires_at + read.forward_offset;
-  return has_stepped(read) && logged_at < read.stable_since + kMaxTimeout
+  return read.has_clock_stepped() && logged_at < read.stable_since + kMaxTimeout
              ? logged_at - read.step_offset
              : WallTime();
 }
@@ -33,7 +31,7 @@ WallTime convert_expiry(const RangeRead& read, const state::Version& version) {
   if (version.timestamp <= read.store.sensors.get_newest_expired_version()) {
     return program::kUnknownExpiry;
   }
-  return has_stepped(read) ? version.expires_at - read.step_offset : WallTime();
+  return read.has_clock_stepped() ? version.expires_at - read.step_offset : WallTime();
 }
 
 /// Whether a transaction has written the row above `timestamp`, or has an intent there.
@@ -128,12 +126,14 @@ bool has_unchanged_columns(const RangeRead& read, const state::RowEntry& entry,
 }
 
 bool is_old_sample(const state::Version& version, const program::OldSamples& filter) {
-  if (version.row.empty()) {
-    return false;
-  }
-  absl::InlinedVector<program::Datum, 16> cells(filter.time_column + 1);
-  program::decode_cells(version.row, cells);
-  return WallTime(Duration(cells.back().integer)) <= filter.max_time;
+  return !version.row.empty() &&
+         program::decode_sample_time(version.row, filter.time_column) <= filter.max_time;
+}
+
+/// Whether `read` is of a history, which no sample after `version` changes.
+bool is_history_closed(const RangeRead& read, const state::Version& version) {
+  const auto* range = std::get_if<program::HistoryRange>(&read.sample_filter);
+  return range != nullptr && program::is_range_closed(*range, version.row);
 }
 
 /// Whether the read's filter omits `version` of a sensor, and for a validation also the version
@@ -146,6 +146,11 @@ bool is_omitted(const RangeRead& read, ByteView key, const state::Version& versi
            (version.is_released ||
             version.timestamp <= read.store.sensors.get_newest_expired_version() ||
             version.expires_at + filter->stored_expiry_offset <= read.steady_time);
+  }
+  if (std::holds_alternative<program::HistoryRange>(read.sample_filter)) {
+    return read.earlier_read_at >= read.store.get_oldest_readable() &&
+           is_history_closed(read,
+                             read.store.sensors.find_version(key, version, *read.earlier_read_at));
   }
   const auto* filter = std::get_if<program::OldSamples>(&read.sample_filter);
   if (filter == nullptr || is_old_sample(version, *filter)) {
@@ -171,7 +176,7 @@ program::StoredRow read_sensor(RangeRead& read, ByteView key, const state::Versi
       is_omitted(read, key, version, is_latest)) {
     return {};
   }
-  if (read.sample_rate_millihertz) [[unlikely]] {
+  if (read.sample_rate_millihertz && !is_history_closed(read, version)) [[unlikely]] {
     *read.sample_rate_millihertz += estimate_sample_rate(sensors, key, version, timestamp);
   }
   program::StoredRow result{version.row, version.timestamp, convert_expiry(read, version)};
@@ -262,7 +267,21 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
   newest_write = {};
   is_truncated = false;
   const std::size_t first_row_count = continuation ? continuation->first_row_count : row_count;
-  const std::optional<Continuation> resumed = std::exchange(continuation, std::nullopt);
+  std::optional<Continuation> resumed = std::exchange(continuation, std::nullopt);
+  const bool has_history =
+      rows != nullptr && std::holds_alternative<program::HistoryRange>(sample_filter);
+  const auto try_finish_history = [&](ByteView key, std::optional<HistoryPosition> position) {
+    if (const auto paused = read_history(*this, key, position, *rows)) {
+      continuation = {program::Key(key), first_row_count, paused};
+    }
+    return !continuation && !is_truncated && !failure;
+  };
+  if (resumed && resumed->history) [[unlikely]] {
+    if (!try_finish_history(resumed->next_key, resumed->history) || range.is_point()) {
+      return;
+    }
+    resumed->next_key.push_back('\0');
+  }
   const program::KeyRangeView unread{resumed ? resumed->next_key : range.begin, range.end};
   ByteWriter scratch;
   const auto visit_key = [&](ByteView key, const auto& read_stored_row) {
@@ -284,7 +303,7 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
       failure.reset();
       is_truncated = true;
       // A single row cannot be paged, so it is the last one of its reply.
-      if (range.is_point()) {
+      if (range.is_point() && !has_history) {
         rows->add_row(row);
       } else {
         rows->set_next_key(key);
@@ -293,6 +312,9 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
     }
     if (rows != nullptr) {
       rows->add_row(row);
+    }
+    if (has_history) [[unlikely]] {
+      return try_finish_history(key, std::nullopt);
     }
     return !failure && row_count - first_row_count != row_limit;
   };

@@ -17,12 +17,20 @@ inline std::size_t get_row_cost(ByteView row) { return 1 + (row.size() / 64); }
 /// The keys and rows of all reads of one attempt.
 inline constexpr std::size_t kMaxAttemptReadBytes = std::size_t{32} << 20U;
 
+/// The next sample of a paused read of a sensor's history, and how many it has returned.
+struct HistoryPosition {
+  state::VersionAddress address{};
+  std::uint32_t sample_count = 0;
+};
+
 /// Accumulates over the ranges of one request. Its rows are complete only if is_complete().
 struct RangeRead {
   struct Continuation {
     program::Key next_key;
     /// `row_count` at the start of the range.
     std::size_t first_row_count = 0;
+    /// Set if the row of `next_key` has been read, and only a part of its history.
+    std::optional<HistoryPosition> history;
   };
 
   const state::RowStore& store;
@@ -91,6 +99,7 @@ struct RangeRead {
   /// Fails the read if these totals exceed the size limits.
   void check_size(std::size_t total_row_count, std::size_t total_bytes);
 
+  [[nodiscard]] bool has_clock_stepped() const { return step_offset + forward_offset > Duration(); }
   [[nodiscard]] bool is_complete() const { return !failure && blockers.empty() && !continuation; }
   /// The last read_range() completed a page of a large range.
   [[nodiscard]] bool is_page_end() const {

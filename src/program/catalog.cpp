@@ -17,6 +17,13 @@ const Table* Catalog::find_table(std::string_view name) const {
 
 const Table* Catalog::find_table(TableId id) const { return find_object(tables_by_id, id); }
 
+const Table* Catalog::find_history_table(std::string_view name) const {
+  const Table* const table = name.ends_with(kHistorySuffix)
+                                 ? find_table(name.substr(0, name.size() - kHistorySuffix.size()))
+                                 : nullptr;
+  return table != nullptr && table->has_history() ? table : nullptr;
+}
+
 const Program* Catalog::find_procedure(std::string_view name) const {
   return find_object(procedures_by_name, name);
 }

@@ -140,7 +140,10 @@ struct Table {
   /// How many consecutive values of an integer shard column share a shard: shard_map.h. It is 0 if
   /// the table has no shard column, and so is stored on each site's first shard.
   std::int64_t shard_range_size = 0;
+  /// How long the relation `name` + kHistorySuffix has a reading table's samples. 0: there is none.
+  Duration history{};
 
+  [[nodiscard]] bool has_history() const { return history > Duration(); }
   [[nodiscard]] bool is_sharded() const { return shard_range_size > 0; }
   /// Requires is_sharded().
   [[nodiscard]] ColumnIndex get_shard_column() const { return key_columns.front(); }
@@ -156,6 +159,11 @@ struct Table {
     return stored_expiry - initial_valid_for;
   }
 };
+
+inline constexpr std::string_view kHistorySuffix = "_history";
+
+/// How long all replicas keep the superseded samples of `table`. 0: while a snapshot can read them.
+inline Duration get_sample_retention(const Table& table) { return table.history; }
 
 inline constexpr std::string_view kAdministratorRole = "admin";
 
@@ -220,6 +228,8 @@ struct Catalog {
   /// Constant-time lookups that return nullptr if there is no such object.
   [[nodiscard]] const Table* find_table(std::string_view name) const;
   [[nodiscard]] const Table* find_table(TableId id) const;
+  /// Returns the table whose history relation is `name`.
+  [[nodiscard]] const Table* find_history_table(std::string_view name) const;
   [[nodiscard]] const Program* find_procedure(std::string_view name) const;
   [[nodiscard]] const Role* find_role(std::string_view name) const;
   [[nodiscard]] Criticality get_rank(TableId table) const {

@@ -168,6 +168,9 @@ struct AwaitedReading {
   WallTime sampled_at;
   Duration valid_for{};
   WallTime stored_expiry;
+  /// `sampled_at` is the time of a sample that has not arrived, and `stored_expiry` is just before
+  /// that sample's.
+  bool is_frame = false;
 };
 
 struct ExecutionResult {

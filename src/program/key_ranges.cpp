@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "program/evaluator.h"
+#include "program/history_scan.h"
 #include "program/key.h"
 #include "program/operators.h"
 #include "program/template_recorder.h"
@@ -227,6 +228,9 @@ void remove_skipped_sites(std::span<const SiteId> skipped_sites, ReadPlan& plan)
 
 /// Returns nullopt if the filter is unknown.
 std::optional<SampleFilter> evaluate_sample_filter(Execution& execution, const Scan& scan) {
+  if (scan.needs_stored_rows()) [[unlikely]] {
+    return evaluate_history_range(execution, scan);
+  }
   if (scan.skips_stale_readings) {
     return make_expiry_filter(*scan.table);
   }
@@ -260,7 +264,8 @@ bool names_rows(const Scan& scan) {
   return scan.table != nullptr &&
          (scan.table->kind == TableKind::kDurable || scan.table->kind == TableKind::kReading) &&
          scan.precondition == nullptr && !scan.skips_unreachable_sites && !scan.retires_sensors &&
-         std::ranges::all_of(scan.patterns, is_full_key) && !has_converted_key(scan);
+         !scan.needs_stored_rows() && std::ranges::all_of(scan.patterns, is_full_key) &&
+         !has_converted_key(scan);
 }
 
 std::optional<std::span<const NamedRow>> list_named_rows(Execution& execution, const Scan& scan) {
@@ -300,6 +305,10 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   const std::optional<SampleFilter> sample_filter = evaluate_sample_filter(execution, scan);
   if (!sample_filter) {
     return false;
+  }
+  if (const auto* range = std::get_if<HistoryRange>(&*sample_filter);
+      range != nullptr && range->first_time > range->last_time) [[unlikely]] {
+    return true;
   }
   for (const KeyPattern& pattern : scan.patterns) {
     ReadRequest& request = plan.emplace_back().request;

@@ -1,5 +1,6 @@
 #include "program/lookup_reader.h"
 
+#include "program/history_rows.h"
 #include "program/key.h"
 #include "program/row_store.h"
 
@@ -44,7 +45,8 @@ std::optional<StoredRows> LookupReader::read_rows(const Table& table, const Read
     return find_rows(table, *range, request);
   }
   const bool can_read_ahead = !requests_.try_add_request(request) && !request.is_for_update &&
-                              !request.is_optional && table.kind != TableKind::kSystem;
+                              !request.is_optional && table.kind != TableKind::kSystem &&
+                              !reads_history(request);
   Window* const window = can_read_ahead ? find_or_add_window(table, request) : nullptr;
   if (window == nullptr) [[likely]] {
     execution_.charge_steps(requests_.is_exact() ? kStepsPerSearch : kStepsPerRequest);

@@ -85,7 +85,24 @@ struct UsedColumns {
   bool operator==(const UsedColumns&) const = default;
 };
 
-using SampleFilter = std::variant<std::monostate, UnexpiredSamples, OldSamples, UsedColumns>;
+/// Follows each sensor's row by its samples with data from `first_time` to `last_time`, newest
+/// first: program/history_rows.h.
+struct HistoryRange {
+  ColumnIndex time_column = 0;
+  WallTime first_time;
+  WallTime last_time;
+  /// As in Table.
+  Duration initial_valid_for{};
+  /// Samples after `first_time` may have been discarded, as long as none after `last_time` has.
+  bool is_start_optional = false;
+  /// For each sensor.
+  std::uint32_t max_sample_count = UINT32_MAX;
+
+  bool operator==(const HistoryRange&) const = default;
+};
+
+using SampleFilter =
+    std::variant<std::monostate, UnexpiredSamples, OldSamples, UsedColumns, HistoryRange>;
 
 struct ReadRequest {
   SiteId site = 0;

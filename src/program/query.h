@@ -31,6 +31,16 @@ struct KeyPattern {
   bool operator==(const KeyPattern&) const = default;
 };
 
+/// The conditions on the time column of a history relation.
+struct SampleTimes {
+  std::vector<KeyBound> lower_bounds;
+  std::vector<KeyBound> upper_bounds;
+  /// The values of `=` or IN. Each sensor must have a sample at each of these times.
+  ExpressionList frames;
+
+  [[nodiscard]] bool has_start() const { return !lower_bounds.empty() || !frames.empty(); }
+};
+
 struct Scan {
   const Table* table = nullptr;
   /// The scan reads their union.
@@ -53,7 +63,15 @@ struct Scan {
   bool names_rows = false;
   /// With `retires_sensors`: `filter` implies that the time column is at most this value.
   const Expression* max_sample_time = nullptr;
+  /// Set for a scan of the history relation of `table`.
+  std::shared_ptr<SampleTimes> history;
+  /// It has last_known(), so a reading need not be fresh.
+  bool reads_failed_sensors = false;
 
+  /// Such a scan is filtered by program/history_scan.h.
+  [[nodiscard]] bool needs_stored_rows() const {
+    return history != nullptr || reads_failed_sensors;
+  }
   /// A reading that the scan selects must be fresh, and one that it names must exist.
   [[nodiscard]] bool requires_readings() const {
     return table->kind == TableKind::kReading && !skips_stale_readings && !retires_sensors;
@@ -148,7 +166,7 @@ struct Query {
   ExpressionList distinct_keys;
   const Expression* limit = nullptr;
   const Expression* offset = nullptr;
-  /// The first offset + limit rows of each key range suffice.
+  /// The first offset + limit rows of each key range suffice, or a history's last of each sensor.
   bool can_limit_reads = false;
   /// INTO without STRICT: `outputs` are evaluated only for the first row.
   bool uses_only_first_row = false;

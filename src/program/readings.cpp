@@ -57,12 +57,20 @@ bool can_skip_reading(const ExecutionContext& context, Duration time_left, Durat
                       cause);
 }
 
-}  // namespace
+struct Freshness {
+  WallTime sampled_at;
+  /// The same in present site time.
+  WallTime rebased_at;
+  WallTime expires_at;
+  Duration valid_for{};
+  bool is_usable = false;
+  bool is_fresh = false;
+};
 
-bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
+[[gnu::always_inline]] inline Freshness compute_freshness(const ExecutionContext& context,
+                                                          const Scan& scan, const RowView& row) {
   const Table& table = *scan.table;
   const WallTime sampled_at{Duration(row.cells[table.time_column].integer)};
-  const ExecutionContext& context = *execution.context;
   const Duration valid_for = get_validity(table, context);
   const WallTime rebased_at = row.stored_expiry > WallTime()
                                   ? std::min(sampled_at, table.to_sample_time(row.stored_expiry))
@@ -73,7 +81,21 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
                               : is_released ? std::min(rebased_at + valid_for, context.started_at)
                                             : rebased_at;
   const Duration margin = scan.skips_stale_readings ? Duration() : context.extra_freshness;
-  const bool is_fresh = is_usable && expires_at > context.fresh_after + margin;
+  return {sampled_at, rebased_at, expires_at,
+          valid_for,  is_usable,  is_usable && expires_at > context.fresh_after + margin};
+}
+
+}  // namespace
+
+bool is_fresh(const Execution& execution, const Scan& scan, const RowView& row) {
+  return compute_freshness(*execution.context, scan, row).is_fresh;
+}
+
+bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
+  const Table& table = *scan.table;
+  const ExecutionContext& context = *execution.context;
+  const auto [sampled_at, rebased_at, expires_at, valid_for, is_usable, is_fresh] =
+      compute_freshness(context, scan, row);
   const Duration time_left = compute_time_left(context, expires_at);
   const bool is_skipped = !is_fresh && scan.skips_stale_readings &&
                           (!is_usable || can_skip_reading(context, time_left, valid_for));
@@ -101,7 +123,9 @@ void shorten_expiries(const Catalog& catalog, const Catalog& newer_catalog,
                       UsedReadings& readings) {
   for (UsedReading& use : readings) {
     const Duration valid_for = get_validity(*catalog.find_table(use.table), &newer_catalog);
-    use.expires_at = std::min(use.expires_at, use.sampled_at + valid_for);
+    if (use.expires_at != ReadingUse::kNoExpiry) {
+      use.expires_at = std::min(use.expires_at, use.sampled_at + valid_for);
+    }
   }
 }
 

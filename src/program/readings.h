@@ -5,6 +5,9 @@
 
 namespace firmdb::program {
 
+/// Whether the reading `row` lasts long enough for `scan` to use it.
+bool is_fresh(const Execution& execution, const Scan& scan, const RowView& row);
+
 /// Records a fresh reading and returns true. An expired one fails the run unless `scan` skips it.
 bool use_reading(Execution& execution, const Scan& scan, const RowView& row);
 

@@ -14,6 +14,10 @@ inline std::uint64_t combine_other_fields(const ReadRequest& request) {
                                (std::uint64_t{to_number(request.get_shard())} << 20U) |
                                (request.sample_filter.index() << 1U) |
                                std::uint64_t{request.is_for_update};
+  if (const auto* history = std::get_if<HistoryRange>(&request.sample_filter)) [[unlikely]] {
+    return absl::HashOf(fields, request.range.end, history->first_time.time_since_epoch().count(),
+                        history->last_time.time_since_epoch().count());
+  }
   return request.range.is_point() ? fields
                                   : absl::HashOf(fields, request.range.end, request.page_columns);
 }

@@ -6,6 +6,8 @@
 #include "base/assert.h"
 #include "base/codec.h"
 #include "program/added_columns.h"
+#include "program/history_rows.h"
+#include "program/history_scan.h"
 #include "program/key.h"
 #include "program/lookups.h"
 #include "program/missing_data.h"
@@ -166,12 +168,17 @@ Datum* RowStore::decode_row(const Table& table, ByteView row, ColumnMask columns
 }
 
 bool RowStore::append_rows(const Table& table, const std::optional<StoredRows>& stored_rows,
-                           ColumnMask columns, RowList& rows, ByteView& next_key) {
+                           ColumnMask columns, RowList& rows, ByteView& next_key,
+                           bool has_history) {
   if (!stored_rows || is_unknown(table) ||
       !execution_.charge_steps(stored_rows->row_count * (1 + table.columns.size() / 8))) {
     return false;
   }
   next_key = stored_rows->next_key;
+  if (has_history) [[unlikely]] {
+    append_sensor_rows(execution_, table, *stored_rows, rows);
+    return true;
+  }
   for (const StoredRow& stored : *stored_rows) {
     rows.push_back({decode_row(table, stored.row, columns), stored.version,
                     is_missing_sample(table, stored.row), stored.stored_expiry});
@@ -206,7 +213,8 @@ RowHandle* RowStore::find_locking_handle(const Table& table, const ReadRequest& 
     row->is_for_update = true;
     is_known = append_rows(table, read_committed_row(*row), columns, rows, end_key);
   } else if (get_shard_count(request.site) == 1) {
-    is_known = append_rows(table, fetch_rows(table, request), columns, rows, end_key);
+    is_known = append_rows(table, fetch_rows(table, request), columns, rows, end_key,
+                           reads_history(request));
   } else {
     is_known = merge_shard_rows(table, request, columns, rows, end_key);
   }

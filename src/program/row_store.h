@@ -108,7 +108,7 @@ class RowStore {
   }
   /// These append committed rows, and return false if those are unknown.
   bool append_rows(const Table& table, const std::optional<StoredRows>& stored_rows,
-                   ColumnMask columns, RowList& rows, ByteView& next_key);
+                   ColumnMask columns, RowList& rows, ByteView& next_key, bool has_history = false);
   bool merge_shard_rows(const Table& table, const ReadRequest& request, ColumnMask columns,
                         RowList& rows, ByteView& next_key);
   Lookups& create_lookups();

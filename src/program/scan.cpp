@@ -1,6 +1,7 @@
 #include "program/scan.h"
 
 #include "program/evaluator.h"
+#include "program/history_scan.h"
 #include "program/key.h"
 #include "program/queries.h"
 #include "program/readings.h"
@@ -67,7 +68,7 @@ Datum filter_row(Execution& execution, const Scan& scan, const RowView& row) {
 [[gnu::cold]] void report_stale_reading(Execution& execution, const Scan& scan,
                                         std::span<const RowView> rows) {
   // A key filter of a join can be evaluated only for a joined row.
-  if (scan.requires_readings() && scan.key_filter == nullptr) {
+  if (scan.requires_readings() && scan.key_filter == nullptr && !scan.reads_failed_sensors) {
     std::ignore = std::ranges::all_of(
         rows, [&](const RowView& row) { return use_reading(execution, scan, row); });
   }
@@ -149,9 +150,10 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
     if (!next_key.empty()) {
       report_stale_reading(execution, scan, std::span(rows).subspan(previous_count));
       execution.set_error(Reason::kLimitExceeded,
-                          "a read of {} at site {} exceeds {} rows or {} bytes; restrict its "
-                          "primary key",
-                          scan.table->name, read.request.site, kMaxReadRows, kMaxReadBytes);
+                          "a read of {}{} at site {} exceeds {} rows or {} bytes; restrict its "
+                          "primary key{}",
+                          scan.table->name, scan.history ? kHistorySuffix : "", read.request.site,
+                          kMaxReadRows, kMaxReadBytes, scan.history ? " or its time" : "");
     }
   }
   if (is_known && !plan.empty() && plan.back().is_covered) [[unlikely]] {
@@ -189,6 +191,12 @@ void request_named_rows(Execution& execution, const Scan& scan) {
 }
 
 bool filter_rows(Execution& execution, const Scan& scan, RowList& rows, std::size_t row_limit) {
+  if (scan.needs_stored_rows()) [[unlikely]] {
+    return expand_sensor_rows(execution, scan, rows) &&
+           keep_matches(execution, rows, row_limit, [&](const RowView& row) {
+             return evaluate_filter(execution, scan.filter, row.cells);
+           });
+  }
   return keep_matches(execution, rows, row_limit,
                       [&](const RowView& row) { return filter_row(execution, scan, row); });
 }

@@ -74,7 +74,9 @@ void limit_reads(Execution& execution, std::size_t row_limit, ReadPlan& plan) {
       return write.kind == WriteKind::kDelete && write.site == request.site &&
              request.range.contains(write.key);
     };
-    if (!request.range.is_point() && execution.charge_steps(writes.size() / 4)) {
+    if (auto* history = std::get_if<HistoryRange>(&request.sample_filter)) {
+      history->max_sample_count = row_limit;
+    } else if (!request.range.is_point() && execution.charge_steps(writes.size() / 4)) {
       // With a rounded limit, a loop that deletes the first row repeats one request.
       const std::size_t deleted_count = std::ranges::count_if(writes, is_deleted_row);
       const std::size_t row_count =

@@ -1,4 +1,5 @@
 // The methods of RowStore that read a key range at a site with several shards.
+#include "program/history_rows.h"
 #include "program/key.h"
 #include "program/row_store.h"
 #include "program/system_rows.h"
@@ -40,15 +41,17 @@ bool RowStore::merge_shard_rows(const Table& table, const ReadRequest& request, 
   if (request.range.is_point() && table.kind != TableKind::kSystem) {
     ReadRequest part = request;
     part.shard_index = find_key_shard(table, request.range.begin, get_shard_count(request.site));
-    return append_rows(table, fetch_rows(table, part), columns, rows, next_key);
+    return append_rows(table, fetch_rows(table, part), columns, rows, next_key,
+                       reads_history(part));
   }
   bool is_known = true;
   columns |= get_key_mask(table);
   visit_shard_requests(table, request, get_shard_count(request.site), [&](const ReadRequest& part) {
     const std::size_t middle_index = rows.size();
     ByteView part_next_key;
-    is_known =
-        append_rows(table, fetch_rows(table, part), columns, rows, part_next_key) && is_known;
+    is_known = append_rows(table, fetch_rows(table, part), columns, rows, part_next_key,
+                           reads_history(part)) &&
+               is_known;
     if (!part_next_key.empty() && (next_key.empty() || part_next_key < next_key)) {
       next_key = part_next_key;
     }

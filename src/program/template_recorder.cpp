@@ -62,7 +62,7 @@ std::uint32_t TemplateRecorder::add_row(const Table& table, Datum site,
 
 bool TemplateRecorder::record_scan(const Scan& scan, ReadPlan& plan) {
   const Table& table = *scan.table;
-  if (table.kind == TableKind::kDerived || has_converted_key(scan)) {
+  if (table.kind == TableKind::kDerived || has_converted_key(scan) || scan.needs_stored_rows()) {
     reject_path();
     return false;
   }

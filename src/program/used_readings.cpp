@@ -66,7 +66,8 @@ bool UsedReadings::has_equal_versions() const {
 void UsedReadings::remove_duplicates() {
   if (has_equal_versions()) {
     const auto get_identity = [&](const UsedReading& reading) {
-      return std::tuple(reading.version, reading.sampled_at, get_name(reading));
+      return std::tuple(reading.version, reading.sampled_at,
+                        reading.expires_at == ReadingUse::kNoExpiry, get_name(reading));
     };
     std::ranges::sort(readings_, {}, get_identity);
     readings_.erase(std::ranges::unique(readings_, {}, get_identity).begin(), readings_.end());

@@ -32,11 +32,14 @@ bool ReadingBacklog::add_reading(const program::Reading& reading, const program:
     }
     // The first sample that matches a rule may start an episode, and its values are the event's.
     // The first without data may start that of an expiry rule.
+    const bool is_retained =
+        get_sample_retention(*catalog.find_table(program::get_table_id(reading.key))) > Duration();
     entry = &entries_.emplace_back(
         Entry{.reading = reading,
               .catalog_version = catalog_version,
-              .is_replaceable = (reading.matching_rules.empty() && !reading.is_missing) ||
-                                (has_same_rules && !needs_every_sample(reading, catalog)),
+              .is_replaceable =
+                  !is_retained && ((reading.matching_rules.empty() && !reading.is_missing) ||
+                                   (has_same_rules && !needs_every_sample(reading, catalog))),
               .rank = rank,
               .queued_at = now,
               .previous = previous});

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "program/added_columns.h"
+#include "program/history_rows.h"
 #include "program/missing_data.h"
 #include "program/rule_index.h"
 #include "rules/sample_history.h"
@@ -39,9 +40,7 @@ bool count_rejection(std::optional<Error>&& error, protocol::PublishReply& reply
 }
 
 WallTime decode_sample_time(const program::Table& table, ByteView row) {
-  absl::InlinedVector<program::Datum, 16> cells(table.time_column + 1);
-  program::decode_cells(row, cells);
-  return WallTime(Duration(cells.back().integer));
+  return program::decode_sample_time(row, table.time_column);
 }
 
 }  // namespace
@@ -508,8 +507,13 @@ void ReadingIngest::notify_waiters(const program::Key& key) {
     return;
   }
   for (auto waiter = waiters_.lower_bound(Waiter{key, {}});
-       waiter != waiters_.end() && waiter->first == key; waiter = waiters_.erase(waiter)) {
-    notify_waiter(waiter->second);
+       waiter != waiters_.end() && waiter->first.first == key;) {
+    if (context_.node.steps.to_site_time(sensors_.find_latest(key).expires_at) > waiter->second) {
+      notify_waiter(waiter->first.second);
+      waiter = waiters_.erase(waiter);
+    } else {
+      ++waiter;
+    }
   }
 }
 
@@ -524,7 +528,10 @@ void ReadingIngest::handle_await(const site::AwaitReading& request) {
   if (context_.node.steps.to_site_time(latest.expires_at) > request.expires_at) {
     notify_waiter(request.attempt);
   } else if (context_.node.is_plausible_deadline(request.deadline) &&
-             waiters_.emplace(request.key, request.attempt).second) {
+             waiters_
+                 .try_emplace({request.key, request.attempt},
+                              request.is_frame ? request.expires_at : WallTime::min())
+                 .second) {
     waiter_expiries_.add_timer(context_.node.to_monotonic(request.deadline),
                                {request.key, request.attempt});
   }

@@ -127,7 +127,8 @@ class ReadingIngest {
   /// Of the last poll, if it left readings waiting.
   std::size_t displaced_bytes_ = 0;
   using Waiter = std::pair<program::Key, state::AttemptId>;
-  absl::btree_set<Waiter> waiters_;
+  /// A sample with a stored expiry up to the value leaves its waiter waiting.
+  absl::btree_map<Waiter, WallTime> waiters_;
   sched::TimerQueue<Waiter> waiter_expiries_;
 };
 

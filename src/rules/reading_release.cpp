@@ -8,32 +8,67 @@ namespace {
 /// A sensor that misses a few samples stays active.
 constexpr Duration kReleaseDelay = std::chrono::seconds(1);
 constexpr Duration kRecordInterval = std::chrono::milliseconds(500);
+/// The same while history exceeds its memory.
+constexpr Duration kShortageRecordInterval = std::chrono::milliseconds(50);
+/// A query that starts this late still finds a table's whole history before its event.
+constexpr Duration kHistoryMargin = std::chrono::seconds(1);
 /// Each log entry advances a sweep by one step. While the steps free nothing, they are this far
 /// apart on an idle site.
 constexpr Duration kIdleStepInterval = std::chrono::milliseconds(20);
 
-/// Whether a rule of `table` can have an expired sample as OLD.
+/// Whether last_known() can read an expired sample of `table`, or a rule can have it as OLD.
 bool needs_expired_values(const program::Table& table) {
-  return table.rule_index != nullptr && (table.rule_index->has_rules(program::RuleEvent::kExpiry) ||
-                                         table.rule_index->needs_sample_history());
+  return table.has_history() || (table.rule_index != nullptr &&
+                                 (table.rule_index->has_rules(program::RuleEvent::kExpiry) ||
+                                  table.rule_index->needs_sample_history()));
+}
+
+struct StoredTable {
+  const program::Table* table = nullptr;
+  const state::SampleRing* samples = nullptr;
+};
+
+/// Lists the tables that need a record, in the order in which their history gives way: the lowest
+/// rank first, and then the largest.
+std::vector<StoredTable> list_stored_tables(const program::Catalog& catalog,
+                                            const state::SensorStore& store) {
+  std::vector<StoredTable> tables;
+  for (const auto& [id, sensors] : store.get_tables()) {
+    if (const program::Table* table = catalog.find_table(id);
+        table != nullptr && (sensors->active_count > 0 || sensors->samples.has_history())) {
+      tables.push_back({table, &sensors->samples});
+    }
+  }
+  std::ranges::sort(tables, {}, [&](const StoredTable& stored) {
+    const state::SampleRing& samples = *stored.samples;
+    const program::TableId id = stored.table->id;
+    return samples.has_history()
+               ? std::tuple(catalog.get_rank(id), SIZE_MAX - samples.get_block_bytes(), id)
+               : std::tuple(Criticality{0}, std::size_t{0}, id);
+  });
+  return tables;
 }
 
 }  // namespace
 
 void ReadingRelease::append_records(const program::Catalog& catalog) {
-  for (const auto& [id, sensors] : context_.state.rows.sensors.get_tables()) {
-    const program::Table* table = sensors->active_count > 0 ? catalog.find_table(id) : nullptr;
-    if (table == nullptr) {
-      continue;
-    }
+  const state::RowStore& rows = context_.state.rows;
+  const WallTime now = context_.node.get_steady_time();
+  std::size_t excess_bytes = context_.memory_limit.get_excess_history_bytes();
+  for (const auto& [table, samples] : list_stored_tables(catalog, rows.sensors)) {
     state::ReadingReleaseRecord record{
-        .table = id,
-        .expired_until = table->to_stored_expiry(context_.node.get_steady_time() -
-                                                 table->valid_for - kReleaseDelay),
+        .table = table->id,
+        .expired_until = table->to_stored_expiry(now - table->valid_for - kReleaseDelay),
         .column_count = static_cast<std::uint32_t>(table->columns.size())};
     if (!needs_expired_values(*table)) {
       record.kept_columns = table->primary_key;
       record.kept_columns.push_back(table->time_column);
+    }
+    if (const Duration retention = get_sample_retention(*table); retention > Duration()) {
+      record.discarded_until = std::max(
+          table->to_stored_expiry(now - retention - kHistoryMargin),
+          samples->has_history() ? samples->plan_discard(rows.get_oldest_readable(), excess_bytes)
+                                 : WallTime::min());
     }
     context_.log.append_record(record);
   }
@@ -45,9 +80,20 @@ MonotonicTime ReadingRelease::poll(const program::Catalog& catalog) {
   if (sensors.get_tables().empty()) {
     return MonotonicTime::max();
   }
-  // A new version can have a longer valid_for, or a rule that needs the values.
+  const bool is_shortage_due =
+      now >= next_records_at_ - kRecordInterval + kShortageRecordInterval &&
+      context_.memory_limit.get_excess_history_bytes() > 0;
+  const bool has_new_history =
+      std::exchange(table_count_, sensors.get_tables().size()) < sensors.get_tables().size() &&
+      std::ranges::any_of(
+          list_stored_tables(catalog, sensors),
+          [](const StoredTable& stored) {
+            return get_sample_retention(*stored.table) > Duration() &&
+                   !stored.samples->has_history();
+          });
+  // A new version can have a longer valid_for or history, or a rule that needs the values.
   if (std::exchange(catalog_version_, catalog.source.version) != catalog.source.version ||
-      now >= next_records_at_) {
+      now >= next_records_at_ || is_shortage_due || has_new_history) {
     next_records_at_ = now + kRecordInterval;
     append_records(catalog);
   }

@@ -1,5 +1,6 @@
 // Tells the replicas, which need no catalog for it, which readings have expired long enough ago to
-// be released, and keeps their sweep going on a site whose log is idle.
+// be released and which history to discard, and keeps their sweep going on a site whose log is
+// idle.
 #pragma once
 
 #include "program/catalog.h"
@@ -18,8 +19,9 @@ class ReadingRelease {
   void append_records(const program::Catalog& catalog);
 
   site::LeaderContext& context_;
-  /// That of the last records.
+  /// At the last records.
   program::CatalogVersion catalog_version_ = 0;
+  std::size_t table_count_ = 0;
   MonotonicTime next_records_at_;
   MonotonicTime next_step_at_;
 };

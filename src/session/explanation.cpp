@@ -95,9 +95,11 @@ class SectionWriter {
   }
 
   void write_reading(std::string_view name, const ReadingUse& reading) {
-    write_field(name,
-                fmt::format("{}{}, sampled {}, expires {}", reading.table, format_row(reading.key),
-                            format_offset(reading.sampled_at), format_offset(reading.expires_at)));
+    write_field(name, fmt::format("{}{}, sampled {}, {}", reading.table, format_row(reading.key),
+                                  format_offset(reading.sampled_at),
+                                  reading.is_last_known()
+                                      ? "last known value of a failed sensor"
+                                      : "expires " + format_offset(reading.expires_at)));
   }
 
   void write_cause() {

@@ -124,9 +124,24 @@ Type get_catalog_column_type(std::string_view name) {
   return Type::kText;
 }
 
+std::vector<std::shared_ptr<program::Table>> list_relations(const program::Catalog& catalog) {
+  constexpr program::TableId kHistoryOidOffset = 1U << 30U;
+  std::vector<std::shared_ptr<program::Table>> relations = catalog.tables;
+  for (const auto& table : catalog.tables) {
+    if (table->has_history()) {
+      program::Table& view = *relations.emplace_back(std::make_shared<program::Table>(*table));
+      view.id += kHistoryOidOffset;
+      view.name += program::kHistorySuffix;
+      view.kind = program::TableKind::kSystem;
+      view.primary_key.push_back(view.time_column);
+    }
+  }
+  return relations;
+}
+
 std::string format_catalog_script(const program::Catalog& catalog) {
   std::string script(kSchema);
-  for (const auto& table : catalog.tables) {
+  for (const auto& table : list_relations(catalog)) {
     script += format_table_rows(*table, find_constraints(catalog, *table));
   }
   return script.append(kDerivedRows);

@@ -13,4 +13,8 @@ Type get_catalog_column_type(std::string_view name);
 /// Returns an SQLite script that creates the tables and fills them from `catalog`.
 std::string format_catalog_script(const program::Catalog& catalog);
 
+/// The tables, and then their history relations. Like a system table, each of those is a view, and
+/// its `id` is its OID.
+std::vector<std::shared_ptr<program::Table>> list_relations(const program::Catalog& catalog);
+
 }  // namespace firmdb::session

@@ -129,6 +129,7 @@ class Session {
   void execute_definitions(std::string_view script, Frontend& frontend);
   void apply_definitions(std::string_view script, Frontend& frontend);
   ResultSet execute_query(const sql::Statement& statement, Row parameters, Frontend& frontend);
+  static void warn_of_failed_sensors(const Decision& decision, Frontend& frontend);
   std::uint64_t execute_copy(sql::CopyOptions options, Frontend& frontend);
   /// Reports the result of `publisher`, and returns the number of accepted rows.
   std::uint64_t finish_publishing(const ReadingPublisher& publisher, std::string_view unit,

@@ -51,6 +51,7 @@ void Session::commit_block(Frontend& frontend) {
     if (!decision.error.message.empty()) {
       frontend.send_warning(decision.error.message);
     }
+    warn_of_failed_sensors(decision, frontend);
     if (!std::ranges::includes(block->skipped_sites, decision.result.skipped_sites)) {
       frontend.send_warning(format_skipped_sites(decision.result));
     }

@@ -1,6 +1,7 @@
 // The methods of Session that read and write rows.
 #include <numeric>
 
+#include "program/value_text.h"
 #include "session/copy_from.h"
 #include "session/copy_to.h"
 #include "session/session.h"
@@ -48,7 +49,18 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
     frontend.send_warning(fmt::format("no rows are returned: {} (transaction {})",
                                       result.decision.error.message, to_string(result.id)));
   }
+  warn_of_failed_sensors(result.decision, frontend);
   return std::move(result.decision.result);
+}
+
+void Session::warn_of_failed_sensors(const Decision& decision, Frontend& frontend) {
+  const auto first = std::ranges::find_if(decision.readings, &ReadingUse::is_last_known);
+  if (first != decision.readings.end()) {
+    frontend.send_warning(fmt::format(
+        "last_known() has used {} failed sensor(s), such as {}{}, sampled at {}",
+        std::ranges::count_if(decision.readings, &ReadingUse::is_last_known), first->table,
+        program::format_row(first->key), program::format_value(first->sampled_at)));
+  }
 }
 
 std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend) {
@@ -57,6 +69,11 @@ std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend
   CatalogPointer catalog = catalogs_.fetch_catalog(get_catalog_timeout());
   // The rows of a reading table are evaluated with `catalog`, so the two must be of one version.
   std::shared_ptr<const program::Table> table(catalog, catalog->find_table(options.table));
+  if (const program::Table* owner = catalog->find_history_table(options.table)) {
+    throw SqlError(sqlstate::kFeatureNotSupported,
+                   fmt::format("relation \"{}\" is the history of {}, and only SELECT can use it",
+                               options.table, owner->name));
+  }
   if (!table) {
     throw make_undefined_table_error(options.table);
   }

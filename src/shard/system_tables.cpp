@@ -16,8 +16,9 @@ using program::Table;
 std::string format_readings(const Outcome& outcome) {
   std::vector<std::string> texts;
   const auto add_reading = [&](const ReadingUse& reading) {
-    texts.push_back(fmt::format("{}{} at {}", reading.table, format_row(reading.key),
-                                program::format_value(reading.sampled_at)));
+    texts.push_back(fmt::format("{}{} at {}{}", reading.table, format_row(reading.key),
+                                program::format_value(reading.sampled_at),
+                                reading.is_last_known() ? " (last known)" : ""));
   };
   if (outcome.firing_reading) {
     add_reading(*outcome.firing_reading);

@@ -22,6 +22,10 @@ constexpr Criticality kNewSensorCriticality = kMaxCriticality - 1;
 constexpr std::size_t kReturnReserveDivisor = 4;
 /// No byte of encoded work grows the estimate by more than this.
 constexpr std::size_t kMaxGrowthPerByte = state::estimate_row_bytes(1, 1);
+/// History is shortened beyond this share of the limit, and before new sensors would be rejected.
+constexpr std::size_t kMaxHistoryPercent = 50;
+constexpr std::size_t kMaxPercentWithHistory = kBasePercent + kNewSensorCriticality - 2;
+constexpr std::size_t kHistoryWarningPercent = 40;
 constexpr std::size_t kMinEpisodeLimitBytes = std::size_t{64} << 20U;
 /// A row's array of episodes doubles when it is full.
 constexpr std::size_t kMeanEpisodeBytes = 2 * sizeof(state::Episode);
@@ -154,6 +158,15 @@ bool MemoryLimit::has_excess_versions() const {
   return rows_.get_old_version_bytes() > limit_bytes_ / 2;
 }
 
+std::size_t MemoryLimit::get_excess_history_bytes() const {
+  const auto compute_excess = [&](std::size_t byte_count, std::size_t percent) {
+    return byte_count - std::min(byte_count, limit_bytes_ / 100 * percent);
+  };
+  const std::size_t history_bytes = rows_.sensors.get_history_bytes();
+  return std::clamp(compute_excess(get_used_bytes(), kMaxPercentWithHistory),
+                    compute_excess(history_bytes, kMaxHistoryPercent), history_bytes);
+}
+
 void MemoryLimit::describe_usage(protocol::StatusReply& status) const {
   const auto add_gauge = [&](const char* name, std::size_t byte_count) {
     status.metrics.push_back({name, {}, static_cast<double>(byte_count)});
@@ -161,8 +174,16 @@ void MemoryLimit::describe_usage(protocol::StatusReply& status) const {
   add_gauge("firmdb_row_memory_bytes", get_used_bytes());
   add_gauge("firmdb_old_version_bytes", rows_.get_old_version_bytes());
   add_gauge("firmdb_episode_memory_bytes", rows_.get_episode_bytes());
+  const std::size_t history_bytes = rows_.sensors.get_history_bytes();
+  add_gauge("firmdb_history_bytes", history_bytes);
   if (limit_bytes_ == kUnlimited) {
     return;
+  }
+  if (history_bytes >= limit_bytes_ / 100 * kHistoryWarningPercent) {
+    status.warnings.push_back(
+        fmt::format("history uses {}% of row_memory_limit_bytes ({}); from {}% its oldest samples "
+                    "are discarded early: shorten it, or raise the limit",
+                    history_bytes * 100 / limit_bytes_, limit_bytes_, kMaxHistoryPercent));
   }
   if (has_many_episodes()) {
     status.warnings.push_back(fmt::format(

@@ -41,6 +41,8 @@ class MemoryLimit {
   [[nodiscard]] bool has_many_episodes() const;
   /// While this holds, the leader must not retain old snapshots.
   [[nodiscard]] bool has_excess_versions() const;
+  /// How much of the tables' history the leader must discard.
+  [[nodiscard]] std::size_t get_excess_history_bytes() const;
   /// Appends the gauges, and a warning from shortly before the first refusal.
   void describe_usage(protocol::StatusReply& status) const;
 

@@ -163,6 +163,8 @@ struct AwaitReading {
   program::Key key;
   WallTime expires_at;
   WallTime deadline;
+  /// False: any sample that is stored from now on answers it too.
+  bool is_frame = false;
 };
 
 /// Releases the locks of a reader, and cancels its requests.

@@ -136,7 +136,7 @@ const Expression* bind_function(Scope& scope, const Node& node) {
   if (name == "trigger_transaction") {
     node.throw_error("trigger_transaction() must be the only expression of a PERFORM or SELECT");
   }
-  if (name == "is_fresh" || name == "is_reachable") {
+  if (name == "is_fresh" || name == "is_reachable" || name == "last_known") {
     node.throw_error("{}() must be joined to the rest of a WHERE clause by AND", name);
   }
   if (const Expression* aggregate = try_bind_aggregate(scope, node)) {

@@ -55,6 +55,7 @@ class CatalogBuilder {
   /// Rules need the signatures of procedures, whose bodies need the rules of their tables.
   void compile_definitions() {
     visit_definitions(DefinitionKind::kTable, &CatalogBuilder::add_table);
+    check_history_names();
     const bool has_inherited_procedures = try_inherit_procedures();
     if (!has_inherited_procedures) {
       compile_signatures();
@@ -138,6 +139,15 @@ class CatalogBuilder {
       table.kind = program::TableKind::kSystem;
     }
     index_table(table);
+  }
+
+  void check_history_names() const {
+    for (const auto& table : catalog_.tables) {
+      if (const Table* owner = catalog_.find_history_table(table->name)) {
+        throw_error(0, "relation \"{}\" cannot be both a table and the history of {}", table->name,
+                    owner->name);
+      }
+    }
   }
 
   /// Procedures point to each other, so they are inherited only if none has changed.

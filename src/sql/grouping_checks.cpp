@@ -18,13 +18,14 @@ struct GroupingChecker {
   /// Whether `keys` include the primary key of the table that has the cell `cell_index`.
   [[nodiscard]] bool is_row_grouped(std::size_t cell_index) const {
     const RowSource& source = sources[get_source_index(sources, cell_index)];
+    const auto is_key = [&](program::ColumnIndex column) {
+      return std::ranges::any_of(keys, [&](const Expression* key) {
+        return key->operation == Operation::kColumn && key->index == source.first_cell + column;
+      });
+    };
     return !source.table->primary_key.empty() &&
-           std::ranges::all_of(source.table->primary_key, [&](program::ColumnIndex column) {
-             return std::ranges::any_of(keys, [&](const Expression* key) {
-               return key->operation == Operation::kColumn &&
-                      key->index == source.first_cell + column;
-             });
-           });
+           std::ranges::all_of(source.table->primary_key, is_key) &&
+           (!source.is_history || is_key(source.table->time_column));
   }
 
   void check_no_aggregate(const Expression& expression) const {

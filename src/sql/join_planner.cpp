@@ -4,6 +4,7 @@
 
 #include "sql/join_order.h"
 #include "sql/key_predicates.h"
+#include "sql/sample_times.h"
 
 namespace firmdb::sql {
 namespace {
@@ -65,6 +66,15 @@ bool depends_on_joined_row(const program::KeyPattern& pattern) {
                         has_joined_column);
 }
 
+bool has_joined_time(const program::SampleTimes& times) {
+  const auto is_joined = [](const program::KeyBound& bound) {
+    return has_joined_column(bound.value);
+  };
+  return absl::c_any_of(times.lower_bounds, is_joined) ||
+         absl::c_any_of(times.upper_bounds, is_joined) ||
+         absl::c_any_of(times.frames, has_joined_column);
+}
+
 void choose_hash_keys(Scope& scope, Join& join) {
   // A reading that a condition on another column excludes must still be fresh.
   const bool is_reading = join.scan.table->kind == program::TableKind::kReading;
@@ -98,6 +108,7 @@ class JoinPlanner {
     const TableSet fresh_tables = apply_skip_tests(&Conditions::fresh_columns, "is_fresh");
     const TableSet reachable_tables =
         apply_skip_tests(&Conditions::reachable_columns, "is_reachable");
+    const ExpressionList last_known_columns = list_last_known_columns();
     for (std::size_t index = sources_.size(); index-- > 0;) {
       if (requires_readings(index, fresh_tables)) {
         convert_to_inner_join(index);
@@ -112,9 +123,13 @@ class JoinPlanner {
       if (requires_readings(index, fresh_tables)) {
         candidates.back().required_keys = list_required_keys(index);
       }
+      if (sources_[index].is_history) {
+        require_time_sources(index, candidates.back());
+      }
     }
     for (const std::size_t index : choose_join_order(candidates)) {
-      query.joins.push_back(plan_table(index, fresh_tables[index]));
+      query.joins.push_back(plan_table(
+          index, make_scan(sources_[index], fresh_tables[index], last_known_columns[index])));
       query.joins.back().scan.skips_unreachable_sites = reachable_tables[index];
     }
     query.scan = std::move(query.joins.front().scan);
@@ -195,6 +210,56 @@ class JoinPlanner {
       }
     }
     return tables;
+  }
+
+  /// Returns the argument of a last_known() for each table, or nullptr.
+  [[nodiscard]] ExpressionList list_last_known_columns() const {
+    ExpressionList columns(sources_.size());
+    const auto add_columns = [&](const Conditions& conditions) {
+      for (const Expression* column : conditions.last_known_columns) {
+        columns[get_source_index(sources_, column->index)] = column;
+      }
+    };
+    add_columns(clause_.conditions);
+    for (const std::optional<Conditions>& conditions : clause_.left_join_conditions) {
+      add_columns(conditions.value_or(Conditions()));
+    }
+    return columns;
+  }
+
+  [[nodiscard]] std::size_t get_time_cell(std::size_t index) const {
+    return sources_[index].first_cell + sources_[index].table->time_column;
+  }
+
+  /// Makes a history relation whose range has no start of its own follow the tables that give one.
+  void require_time_sources(std::size_t index, JoinCandidate& candidate) {
+    const std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
+    ExpressionList own_conjuncts;
+    TableSet other_tables;
+    for (const Expression* conjunct : (left_join ? *left_join : clause_.conditions).conjuncts) {
+      if (uses_cell(*conjunct, get_time_cell(index))) {
+        const TableSet tables = list_tables(conjunct).reset(index);
+        other_tables |= tables;
+        if (tables.none()) {
+          own_conjuncts.push_back(localize_expression(conjunct, index));
+        }
+      }
+    }
+    if (!take_sample_times(*candidate.table, own_conjuncts).has_start()) {
+      FixedColumns& columns = candidate.required_keys.emplace_back();
+      for (const ColumnIndex column : candidate.table->primary_key) {
+        columns.emplace_back(column, other_tables);
+      }
+    }
+  }
+
+  /// check_range_start() for the conditions that apply after `join`, of the table `index`.
+  void check_later_conditions(std::size_t index, const Join& join) const {
+    ExpressionList conjuncts = clause_.conditions.conjuncts;
+    collect_conjuncts(join.result_filter, conjuncts);
+    for (const Expression* conjunct : conjuncts) {
+      check_range_start(join.scan, *conjunct, get_time_cell(index));
+    }
   }
 
   [[nodiscard]] bool requires_readings(std::size_t index, TableSet fresh_tables) const {
@@ -353,16 +418,14 @@ class JoinPlanner {
   }
 
   /// Joins the table `index`, and applies the conditions whose last table it is.
-  Join plan_table(std::size_t index, bool skips_stale_readings) {
+  Join plan_table(std::size_t index, program::Scan scan) {
     joined_.set(index);
     ExpressionList ready;
     for (const Expression* conjunct : std::exchange(clause_.conditions.conjuncts, {})) {
       (is_subset(list_tables(conjunct), joined_) ? ready : clause_.conditions.conjuncts)
           .push_back(conjunct);
     }
-    Join join{
-        .scan = {.table = sources_[index].table, .skips_stale_readings = skips_stale_readings},
-        .first_cell = sources_[index].first_cell};
+    Join join{.scan = std::move(scan), .first_cell = sources_[index].first_cell};
     if (const std::optional<Conditions>& left_join = clause_.left_join_conditions[index]) {
       join.is_left = true;
       join.result_filter = make_conjunction(scope_, std::exchange(ready, left_join->conjuncts));
@@ -370,6 +433,10 @@ class JoinPlanner {
     plan_scan(scope_, localize_list(ready, index), join.scan);
     join.has_constant_patterns = absl::c_none_of(join.scan.patterns, depends_on_joined_row) &&
                                  !has_joined_column(join.scan.precondition);
+    if (join.scan.history != nullptr) {
+      join.has_constant_patterns &= !has_joined_time(*join.scan.history);
+      check_later_conditions(index, join);
+    }
     choose_hash_keys(scope_, join);
     return join;
   }

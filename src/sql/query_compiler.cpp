@@ -226,8 +226,10 @@ CompiledQuery compile_modification(Scope& scope, const Node& statement, QueryKin
   if (kind != QueryKind::kInsert) {
     Conditions conditions;
     bind_conditions(scope, statement["whereClause"], conditions);
-    if (!conditions.fresh_columns.empty() && query.scan.retires_sensors) {
-      statement["relation"].throw_error("DELETE cannot use is_fresh(): compare {} with a time",
+    if (const bool has_is_fresh = !conditions.fresh_columns.empty();
+        (has_is_fresh || !conditions.last_known_columns.empty()) && query.scan.retires_sensors) {
+      statement["relation"].throw_error("DELETE cannot use {}(): compare {} with a time",
+                                        has_is_fresh ? "is_fresh" : "last_known",
                                         table.columns[table.time_column].name);
     }
     plan_scan(scope, conditions.conjuncts, query.scan);

@@ -1,6 +1,7 @@
 #include "sql/scan_planner.h"
 
 #include "sql/key_predicates.h"
+#include "sql/sample_times.h"
 
 namespace firmdb::sql {
 namespace {
@@ -108,6 +109,14 @@ void bind_conditions(Scope& scope, const Node& clause, Conditions& conditions) {
     if (conditions.fresh_columns.back() == nullptr) {
       clause.throw_error("the argument of is_fresh() must be the time column of a reading table");
     }
+  } else if (is_call_of(clause, "last_known")) {
+    const Expression* const column = bind_column_argument(scope, clause, &Table::time_column);
+    if (column == nullptr || !scope.row_sources[get_source_index(scope.row_sources, column->index)]
+                                  .table->has_history()) {
+      clause.throw_error(
+          "the argument of last_known() must be the time column of a reading table with history");
+    }
+    conditions.last_known_columns.push_back(column);
   } else if (is_call_of(clause, "is_reachable")) {
     conditions.reachable_columns.push_back(
         bind_column_argument(scope, clause, &Table::site_column));
@@ -123,8 +132,26 @@ void bind_conditions(Scope& scope, const Node& clause, Conditions& conditions) {
   }
 }
 
-void plan_scan(Scope& scope, const ExpressionList& conjuncts, program::Scan& scan) {
+program::Scan make_scan(const RowSource& source, bool has_is_fresh,
+                        const Expression* last_known_column) {
+  if (has_is_fresh && last_known_column != nullptr) {
+    throw_error(last_known_column->position, "{} cannot have both is_fresh() and last_known()",
+                source.name);
+  }
+  return {.table = source.table,
+          .skips_stale_readings = has_is_fresh,
+          .history = source.is_history ? std::make_shared<program::SampleTimes>() : nullptr,
+          .reads_failed_sensors = last_known_column != nullptr};
+}
+
+void plan_scan(Scope& scope, ExpressionList conjuncts, program::Scan& scan) {
   const Table& table = *scan.table;
+  if (scan.history != nullptr) {
+    *scan.history = take_sample_times(table, conjuncts);
+    for (const Expression* conjunct : conjuncts) {
+      check_range_start(scan, *conjunct, table.time_column);
+    }
+  }
   if (table.kind == program::TableKind::kDerived) {
     scan.filter = make_conjunction(scope, conjuncts);
     return;

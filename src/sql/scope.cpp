@@ -74,6 +74,10 @@ std::string_view get_relation_name(const Node& relation) {
 
 const Table& get_table(const program::Catalog& catalog, const Node& relation) {
   const Table* const table = catalog.find_table(get_relation_name(relation));
+  if (const Table* owner = catalog.find_history_table(get_relation_name(relation))) {
+    relation.throw_error("relation \"{}\" is the history of {}, and only SELECT can use it",
+                         get_relation_name(relation), owner->name);
+  }
   if (table == nullptr) {
     relation.throw_error("relation \"{}\" does not exist", get_relation_name(relation));
   }
@@ -81,10 +85,15 @@ const Table& get_table(const program::Catalog& catalog, const Node& relation) {
 }
 
 const Table& add_row_source(Scope& scope, const Node& relation) {
-  const Table& table = get_table(scope.catalog, relation);
+  const Table* const owner = scope.catalog.find_history_table(get_relation_name(relation));
+  const Table& table = owner != nullptr ? *owner : get_table(scope.catalog, relation);
   const Node alias = relation["alias"];
   alias.check_fields({"aliasname"});
-  scope.row_sources.push_back({alias ? alias["aliasname"].get_text() : table.name, &table});
+  scope.row_sources.push_back({.name = alias              ? alias["aliasname"].get_text()
+                                       : owner != nullptr ? get_relation_name(relation)
+                                                          : table.name,
+                               .table = &table,
+                               .is_history = owner != nullptr});
   return table;
 }
 

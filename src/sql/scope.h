@@ -45,6 +45,8 @@ struct RowSource {
   bool requires_qualifier = false;
   /// The columns that USING has merged into those of an earlier table. They need a qualifier.
   std::vector<program::ColumnIndex> merged_columns;
+  /// It is the history relation of `table`.
+  bool is_history = false;
 
   [[nodiscard]] std::vector<std::size_t> list_cells() const;
 };

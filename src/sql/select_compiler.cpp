@@ -211,10 +211,23 @@ bool has_key_order(const Query& query, const program::KeyPattern& pattern) {
   return true;
 }
 
+bool has_descending_time_order(const Query& query) {
+  return !query.sort_keys.empty() && query.sort_keys[0].is_descending &&
+         query.sort_keys[0].value->operation == Operation::kColumn &&
+         query.sort_keys[0].value->index == query.scan.table->time_column;
+}
+
 bool can_limit_reads(const Query& query) {
   const program::Scan& scan = query.scan;
-  return !query.is_grouped && query.joins.empty() && query.distinct_keys.empty() &&
-         scan.filter == nullptr && scan.key_filter == nullptr && !scan.skips_stale_readings &&
+  if (query.is_grouped || !query.joins.empty() || !query.distinct_keys.empty() ||
+      scan.filter != nullptr) {
+    return false;
+  }
+  if (scan.needs_stored_rows()) {
+    return scan.history != nullptr && scan.history->frames.empty() &&
+           has_descending_time_order(query);
+  }
+  return scan.key_filter == nullptr && !scan.skips_stale_readings &&
          std::ranges::all_of(scan.patterns,
                              [&](const auto& pattern) { return has_key_order(query, pattern); });
 }
@@ -244,8 +257,9 @@ void compile_source(Scope& scope, const Node& statement, Query& query,
     return;
   }
   if (scope.row_sources.size() == 1) {
-    query.scan.table = scope.row_sources.back().table;
-    query.scan.skips_stale_readings = !clause.conditions.fresh_columns.empty();
+    const ExpressionList& last_known_columns = clause.conditions.last_known_columns;
+    query.scan = make_scan(scope.row_sources.back(), !clause.conditions.fresh_columns.empty(),
+                           last_known_columns.empty() ? nullptr : last_known_columns.front());
     query.scan.skips_unreachable_sites = !clause.conditions.reachable_columns.empty();
     plan_scan(scope, conjuncts, query.scan);
     return;

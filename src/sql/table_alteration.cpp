@@ -1,5 +1,7 @@
 // The methods of TableCompiler for ALTER TABLE. A change must be valid for every existing row, and
 // for every row that an older catalog version still writes, without reading them.
+#include <absl/container/flat_hash_set.h>
+
 #include <cmath>
 
 #include "program/added_columns.h"
@@ -23,14 +25,14 @@ bool uses_other_column(const Expression& expression, std::size_t column) {
 bool TableCompiler::apply_command(const Node& command) {
   const Node definition = command["def"];
   const std::string_view kind = command["subtype"].get_text();
-  if (kind == "AT_SetRelOptions") {
-    set_validity(definition);
+  if (kind == "AT_SetRelOptions" || kind == "AT_ResetRelOptions") {
+    change_options(definition, kind == "AT_ResetRelOptions");
     return true;
   }
   if (kind != "AT_AddColumn") {
     command.throw_error(
         "this form of ALTER TABLE is not supported; the forms are ADD COLUMN, SET (valid_for = "
-        "...), ENABLE RULE and DISABLE RULE");
+        "...), SET (history = ...), RESET (history), ENABLE RULE and DISABLE RULE");
   }
   if (const std::string_view name = definition["colname"].get_text(); find_column(table_, name)) {
     if (!command["missing_ok"]) {
@@ -91,19 +93,28 @@ void TableCompiler::check_added_constraints(const Node& definition,
   }
 }
 
-void TableCompiler::set_validity(const Node& options) {
+void TableCompiler::change_options(const Node& options, bool is_reset) {
+  absl::flat_hash_set<std::string_view> names;
   for (const Node& option : options.get_items()) {
     option.check_fields({"defname", "arg", "defaction"});
-    if (const std::string_view name = option["defname"].get_text(); name != "valid_for") {
-      option.throw_error("option {} cannot be changed; only valid_for can", name);
+    const std::string_view name = option["defname"].get_text();
+    if (is_reset && (name != "history" || option["arg"])) {
+      option.throw_error("RESET takes only the option history, without a value");
+    }
+    if (name != "valid_for" && name != "history") {
+      option.throw_error("option {} cannot be changed; only valid_for and history can", name);
     }
     if (table_.kind != program::TableKind::kReading) {
-      option.throw_error("{} is not a reading table, so it has no valid_for", table_.name);
+      option.throw_error("{} is not a reading table, so it has no {}", table_.name, name);
     }
-    if (!option["arg"] || options.get_items().size() > 1) {
-      option.throw_error("option valid_for needs exactly one value");
+    if (!is_reset && (!option["arg"] || !names.insert(name).second)) {
+      option.throw_error("option {} needs exactly one value", name);
     }
-    table_.valid_for = get_interval_option(option["arg"], "valid_for");
+    if (name == "history") {
+      set_history(option, option["arg"]);
+    } else {
+      table_.valid_for = get_interval_option(option["arg"], name);
+    }
   }
 }
 

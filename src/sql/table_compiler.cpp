@@ -116,7 +116,7 @@ void TableCompiler::apply_options(const Node& statement) {
   for (const Node& option : statement["options"].get_items()) {
     option.check_fields({"defname", "arg", "defaction"});
     option.check_option_name(
-        {"site_column", "shard_column", "shard_range_size", "time_column", "valid_for"});
+        {"site_column", "shard_column", "shard_range_size", "time_column", "valid_for", "history"});
     if (!option["arg"] || !options.emplace(option["defname"].get_text(), option["arg"]).second) {
       option.throw_error("option {} needs exactly one value", option["defname"].get_text());
     }
@@ -146,6 +146,21 @@ void TableCompiler::apply_options(const Node& statement) {
       name.throw_error("time_column must be a timestamptz column outside the PRIMARY KEY");
     }
   }
+  if (const Node value = options["history"]) {
+    set_history(value, value);
+  }
+}
+
+void TableCompiler::set_history(const Node& option, const Node& value) {
+  if (table_.kind != program::TableKind::kReading) {
+    option.throw_error("{} is not a reading table, so it has no history", table_.name);
+  }
+  // The parser truncates longer identifiers.
+  constexpr std::size_t kMaxNameBytes = 63 - program::kHistorySuffix.size();
+  if (value && table_.name.size() > kMaxNameBytes) {
+    option.throw_error("the name of a table with history has at most {} bytes", kMaxNameBytes);
+  }
+  table_.history = value ? get_interval_option(value, "history") : Duration();
 }
 
 void TableCompiler::set_site_column(const Node& name) {

@@ -28,11 +28,13 @@ class TableCompiler {
   void set_site_column(const Node& name);
   void set_shard_column(const Node& name);
   void set_shard_range_size(const Node& size);
+  /// An absent `value` removes the history.
+  void set_history(const Node& option, const Node& value);
 
   void append_column(const Node& definition);
   void check_added_default(const Node& definition) const;
   void check_added_constraints(const Node& definition, std::size_t first_check_index) const;
-  void set_validity(const Node& options);
+  void change_options(const Node& options, bool is_reset);
 
   Table& table_;
   std::shared_ptr<program::TableCode> code_ = std::make_shared<program::TableCode>();

@@ -23,6 +23,8 @@ struct ReadingReleaseRecord {
   std::uint32_t column_count = 0;
   /// The other values of a released reading become NULL. Empty: it keeps all.
   std::vector<program::ColumnIndex> kept_columns;
+  /// Set for a table with history: the replicas keep every sample with a later stored expiry.
+  std::optional<WallTime> discarded_until;
 };
 
 /// An unknown time has passed since the previous entry, because the clocks may have stepped back

@@ -33,7 +33,9 @@ struct Sensor : HashLink {
   VersionAddress previous{};
   /// The last snapshot that has saved it, or that must not.
   std::uint32_t saved_epoch = 0;
-  std::uint32_t key_size : 31 = 0;
+  std::uint32_t key_size : 26 = 0;
+  /// It wraps around to 0 at each sample that SampleRing indexes.
+  std::uint32_t unindexed_count : 5 = 0;
   std::uint32_t is_released : 1 = 0;
   /// The key, then the row.
   absl::InlinedVector<char, kInlineSensorBytes> bytes;

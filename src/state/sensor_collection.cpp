@@ -37,7 +37,17 @@ ByteView strip_values(ByteView row, const ReadingReleaseRecord& record, ByteWrit
 void SensorStore::apply_record(const ReadingReleaseRecord& record) {
   if (const auto table = tables_.find(record.table); table != tables_.end()) {
     table->second->release = record;
-    is_sweep_requested_ = true;
+    table->second->samples.set_history_start(table->second->is_dropped ? std::nullopt
+                                                                       : record.discarded_until);
+    is_sweep_requested_ = has_unfreed_blocks_ = true;
+  }
+}
+
+void SensorStore::count_ring_bytes() {
+  old_version_bytes_ = history_bytes_ = 0;
+  for (const auto& [id, table] : tables_) {
+    (table->samples.has_history() ? history_bytes_ : old_version_bytes_) +=
+        table->samples.estimate_bytes();
   }
 }
 
@@ -50,15 +60,17 @@ void SensorStore::drop_tables(std::function<bool(program::TableId)> is_dropped) 
     }
     table.is_dropped = is_sweep_requested_ = true;
     sensor_bytes_ -= table.active_bytes + std::exchange(table.released, {}).estimate_bytes();
-    old_version_bytes_ -= table.active_count == 0 ? table.samples.get_byte_count() : 0;
+    table.samples.set_history_start(std::nullopt);
     return table.active_count == 0;
   });
+  count_ring_bytes();
 }
 
 void SensorStore::add_released(SensorTable& table, const ReleasedSensor& sensor) {
   if (table.is_dropped) {
     return;
   }
+  table.samples.discard_until(sensor.expires_at);
   newest_released_version_ = std::max(newest_released_version_, sensor.timestamp);
   sensor_bytes_ -= table.released.estimate_bytes();
   table.released.add_sensor(sensor);
@@ -67,12 +79,14 @@ void SensorStore::add_released(SensorTable& table, const ReleasedSensor& sensor)
 
 void SensorStore::free_sensor(SensorTable& table, Sensor& sensor) {
   prepare_update(sensor);
+  table.samples.discard_until(sensor.expires_at);
+  table.samples.unindex_samples(sensor.index, WallTime::min());
   set_latest(table, sensor, {});
   index_.erase(&sensor);
   ordered_sensors_.erase(&sensor);
   if (--table.active_count == 0 && table.is_dropped) {
-    old_version_bytes_ -= table.samples.get_byte_count();
     tables_.erase(program::get_table_id(sensor.get_key()));
+    count_ring_bytes();
   }
   free_indexes_.push_back(sensor.index);
   sensors_[sensor.index].reset();
@@ -86,8 +100,9 @@ bool SensorStore::collect_sensor(Sensor& sensor, FreedDeletes& freed_deletes) {
     return false;
   }
   if (!table.is_dropped) {
-    // Invariant: no readable snapshot needs an earlier version of a sensor that is freed.
-    if (sensor.timestamp > oldest_readable_) {
+    // Invariant: neither a readable snapshot nor the history needs the chain of a freed sensor.
+    if (sensor.timestamp > oldest_readable_ ||
+        (table.samples.has_history() && sensor.expires_at > table.samples.get_discarded_until())) {
       return false;
     }
     const bool is_expired =
@@ -108,13 +123,12 @@ bool SensorStore::collect_sensor(Sensor& sensor, FreedDeletes& freed_deletes) {
 }
 
 void SensorStore::collect_garbage(Timestamp oldest_readable, FreedDeletes& freed_deletes) {
-  if (oldest_readable > oldest_readable_) {
-    oldest_readable_ = oldest_readable;
-    old_version_bytes_ = 0;
+  if (std::exchange(has_unfreed_blocks_, false) || oldest_readable > oldest_readable_) {
+    oldest_readable_ = std::max(oldest_readable_, oldest_readable);
     for (const auto& [id, table] : tables_) {
-      table->samples.drop_versions(oldest_readable);
-      old_version_bytes_ += table->samples.get_byte_count();
+      has_unfreed_blocks_ |= !table->samples.free_blocks(oldest_readable_);
     }
+    count_ring_bytes();
   }
   const std::size_t max_cost =
       kSweepStepCost + ((kFreeCost + 2) * std::exchange(activation_count_, 0));

@@ -22,7 +22,7 @@ Version SensorStore::find_latest(ByteView key) const {
 
 Version SensorStore::find_version(ByteView key, Version latest, Timestamp timestamp) const {
   if (latest.timestamp > timestamp) {
-    const VersionLog& samples = find_table(key)->samples;
+    const SampleRing& samples = find_table(key)->samples;
     while (latest.timestamp > timestamp) {
       latest = samples.get_version(latest.previous);
     }
@@ -44,8 +44,7 @@ Version SensorStore::get_latest_logged(const Sensor& sensor) const {
   return version;
 }
 
-SensorTable& SensorStore::find_or_add_table(ByteView key) {
-  const program::TableId id = program::get_table_id(key);
+SensorTable& SensorStore::find_or_add_table(program::TableId id) {
   std::unique_ptr<SensorTable>& table = tables_[id];
   if (!table) [[unlikely]] {
     table = std::make_unique<SensorTable>();
@@ -110,9 +109,12 @@ void SensorStore::add_version(SensorTable& table, Sensor& sensor, Version versio
   prepare_update(sensor);
   version.previous = {};
   if (sensor.timestamp != Timestamp{}) [[likely]] {
-    old_version_bytes_ -= table.samples.get_byte_count();
-    version.previous = table.samples.add_version(sensor.get_latest(), version.timestamp);
-    old_version_bytes_ += table.samples.get_byte_count();
+    const std::size_t earlier_bytes = table.samples.get_block_bytes();
+    version.previous = table.samples.add_sample(sensor, version.timestamp);
+    if (const std::size_t growth = table.samples.get_block_bytes() - earlier_bytes; growth > 0)
+        [[unlikely]] {
+      (table.samples.has_history() ? history_bytes_ : old_version_bytes_) += growth;
+    }
   }
   set_latest(table, sensor, version);
 }
@@ -126,6 +128,7 @@ Sensor& SensorStore::store_sample(Sensor* sensor, const LoggedSample& sample) {
 
 void SensorStore::add_sample(const LoggedSample& sample) {
   store_sample(index_.find(sample.key), sample);
+  find_or_add_table(sample.key).samples.discard_until(sample.expires_at - Duration(1));
 }
 
 const Sensor& SensorStore::add_unlogged_sample(const Sensor* sensor, const LoggedSample& sample) {
@@ -138,7 +141,9 @@ const Sensor& SensorStore::add_unlogged_sample(const Sensor* sensor, const Logge
 void SensorStore::discard_unlogged_samples() {
   for (const UnloggedSample& sample : unlogged_) {
     if (Sensor& sensor = *sample.sensor; is_unlogged(sensor.timestamp)) {
-      set_latest(find_or_add_table(sensor.get_key()), sensor, get_latest_logged(sensor));
+      SensorTable& table = find_or_add_table(sensor.get_key());
+      set_latest(table, sensor, get_latest_logged(sensor));
+      table.samples.unindex_samples(sensor.index, sensor.expires_at);
     }
   }
   unlogged_.clear();
@@ -253,6 +258,23 @@ bool SensorStore::restore_released(ByteView block) {
     add_released(find_or_add_table(sensor.key), sensor);
   }
   return true;
+}
+
+void SensorStore::restore_linked_sensor(ByteView key, const Version& version) {
+  SensorTable& table = find_or_add_table(key);
+  set_latest(table, activate_sensor(table, key), version);
+}
+
+SampleRing& SensorStore::get_ring_to_restore(program::TableId table) {
+  return find_or_add_table(table).samples;
+}
+
+void SensorStore::finish_restore(Timestamp ceiling) {
+  oldest_readable_ = ceiling;
+  absl::erase_if(tables_, [](const auto& entry) {
+    return entry.second->is_dropped && entry.second->active_count == 0;
+  });
+  count_ring_bytes();
 }
 
 }  // namespace firmdb::state

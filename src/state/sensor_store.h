@@ -13,13 +13,12 @@
 #include "state/reading_records.h"
 #include "state/released_sensors.h"
 #include "state/sample_batch.h"
-#include "state/sensor.h"
+#include "state/sample_ring.h"
 
 namespace firmdb::state {
 
 struct SensorTable {
-  /// The ring of superseded samples, each of which links to its sensor's previous one.
-  VersionLog samples;
+  SampleRing samples;
   ReleasedSensors released;
   /// The latest record. No snapshot has it, because the leader repeats it.
   ReadingReleaseRecord release;
@@ -55,6 +54,11 @@ class SensorStore {
   [[nodiscard]] Version find_version(ByteView key, Version latest, Timestamp timestamp) const;
   /// Returns nullopt if the version before `version` is no longer readable.
   [[nodiscard]] std::optional<Version> find_previous(ByteView key, const Version& version) const;
+  /// The same within the table's history. Returns nullopt before the sensor's first sample too.
+  [[nodiscard]] std::optional<Version> find_previous_sample(ByteView key,
+                                                            const Version& version) const {
+    return find_table(key)->samples.find_version(version.previous);
+  }
 
   /// Calls `visit(key, latest)` for the sensors of `table` in key order, until it returns false.
   template <typename Visitor>
@@ -71,7 +75,8 @@ class SensorStore {
 
   void apply_record(const ReadingBatchRecord& record);
   void apply_record(const ReadingReleaseRecord& record);
-  /// Stores a logged sample, or the retirement that a snapshot has as a sample without a row.
+  /// Stores a logged sample, or the retirement that a snapshot has as a sample without a row. The
+  /// samples before it count as discarded.
   void add_sample(const LoggedSample& sample);
   /// Removes the samples of `key` up to `timestamp`. Later ones, which may be stored already, stay.
   void retire_sensor(ByteView key, Timestamp timestamp);
@@ -85,13 +90,15 @@ class SensorStore {
 
   /// Frees old samples, and continues the sweep that releases sensors and frees retired ones.
   void collect_garbage(Timestamp oldest_readable, FreedDeletes& freed_deletes);
-  [[nodiscard]] bool is_sweeping() const { return is_sweep_requested_ || sweep_cursor_ > 0; }
+  [[nodiscard]] bool is_sweeping() const {
+    return is_sweep_requested_ || sweep_cursor_ > 0 || has_unfreed_blocks_;
+  }
   /// Whether the last collect_garbage() freed a Sensor.
   [[nodiscard]] bool has_freed_sensors() const { return has_freed_sensors_; }
   /// No released sensor has a later version.
   [[nodiscard]] Timestamp get_newest_released_version() const { return newest_released_version_; }
-  /// A snapshot holds only each sensor's last version, so no history below `ceiling` is restored.
-  void finish_restore(Timestamp ceiling) { oldest_readable_ = ceiling; }
+  /// No timestamp below `ceiling` is readable afterwards.
+  void finish_restore(Timestamp ceiling);
 
   /// Until end_snapshot(), `save(key, version)` receives the logged version that each active sensor
   /// has now, once. Returns the blocks of the released sensors.
@@ -102,10 +109,15 @@ class SensorStore {
   void end_snapshot() { save_ = nullptr; }
   /// Loads a ReleasedSensors::Block. Returns false if it is malformed.
   [[nodiscard]] bool restore_released(ByteView block);
+  /// Loads a sensor whose `version` links to the ring that get_ring_to_restore() returns.
+  void restore_linked_sensor(ByteView key, const Version& version);
+  SampleRing& get_ring_to_restore(program::TableId table);
 
   [[nodiscard]] std::size_t get_sensor_count() const;
-  /// The estimated memory of the sensors of the tables that are not dropped.
-  [[nodiscard]] std::size_t get_sensor_bytes() const { return sensor_bytes_; }
+  /// The estimated memory of the sensors of the tables that are not dropped, with their history.
+  [[nodiscard]] std::size_t get_sensor_bytes() const { return sensor_bytes_ + history_bytes_; }
+  [[nodiscard]] std::size_t get_history_bytes() const { return history_bytes_; }
+  /// The rings of the tables without history.
   [[nodiscard]] std::size_t get_old_version_bytes() const { return old_version_bytes_; }
 
  private:
@@ -126,7 +138,11 @@ class SensorStore {
     Timestamp timestamp{};
   };
 
-  SensorTable& find_or_add_table(ByteView key);
+  SensorTable& find_or_add_table(program::TableId id);
+  SensorTable& find_or_add_table(ByteView key) {
+    return find_or_add_table(program::get_table_id(key));
+  }
+  void count_ring_bytes();
   /// Requires that `key` has no Sensor. The new one has the released version, if there is one.
   Sensor& activate_sensor(SensorTable& table, ByteView key);
   void set_latest(SensorTable& table, Sensor& sensor, const Version& version);
@@ -155,7 +171,9 @@ class SensorStore {
   Timestamp newest_released_version_{};
   std::size_t sensor_bytes_ = 0;
   std::size_t old_version_bytes_ = 0;
+  std::size_t history_bytes_ = 0;
 
+  bool has_unfreed_blocks_ = false;
   bool is_sweep_requested_ = false;
   bool has_freed_sensors_ = false;
   std::size_t sweep_cursor_ = 0;

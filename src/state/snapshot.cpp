@@ -50,6 +50,16 @@ struct ItemLoader {
       reader.set_failed();
     }
   }
+  void operator()(const LinkedSensorItem& item) const {
+    state.rows.sensors.restore_linked_sensor(item.key, item.version);
+  }
+  void operator()(const HistoryBlockItem& item) const {
+    state.rows.sensors.get_ring_to_restore(item.table).restore_block(item.number, item.block);
+  }
+  void operator()(const HistoryEndItem& item) const {
+    state.rows.sensors.get_ring_to_restore(item.table)
+        .restore_history(item.end_block_number, item.discarded_until);
+  }
   void operator()(MapItem<BlockId, VotedBlock>& item) const {
     VotedBlock& block = state.votes.get_map().find_or_insert(item.key);
     block.resolved = item.value.resolved;
@@ -297,11 +307,44 @@ void SnapshotWriter::add_rows(RowStore& rows) {
       });
 }
 
+// A block is saved as it is when the writer reaches it. No saved sensor links to the samples that
+// it has gained by then, and the log entries after the snapshot discard what it has lost.
+void SnapshotWriter::add_history(const SensorStore& sensors, program::TableId id) {
+  const std::uint64_t end_number =
+      sensors.get_tables().at(id)->samples.get_log().get_end_block_number();
+  sources_.emplace_back([this, &sensors, id, end_number, number = std::uint64_t{0}]() mutable {
+    const auto table = sensors.get_tables().find(id);
+    if (table == sensors.get_tables().end()) {
+      add_item(HistoryEndItem{id, end_number, WallTime::max()});
+      return false;
+    }
+    const SampleRing& ring = table->second->samples;
+    const std::uint64_t first_number = ring.get_log().get_first_block_number();
+    number = std::max(number, first_number);
+    if (number >= std::min(end_number, ring.get_log().get_end_block_number())) {
+      add_item(HistoryEndItem{id, end_number, ring.get_discarded_until()});
+      return false;
+    }
+    add_item(HistoryBlockItem{id, number, ring.get_log().get_blocks()[number - first_number]});
+    ++number;
+    return true;
+  });
+}
+
 void SnapshotWriter::add_sensors(SensorStore& sensors) {
-  auto blocks = sensors.begin_snapshot([this](ByteView key, const Version& version) {
+  std::vector<program::TableId> history_tables;
+  for (const auto& [id, table] : sensors.get_tables()) {
+    if (table->samples.has_history()) {
+      history_tables.push_back(id);
+    }
+  }
+  auto blocks = sensors.begin_snapshot([this, history_tables](ByteView key,
+                                                              const Version& version) {
     if (version.is_released) {
       add_item(ReleasedSensorsItem{
           encode_bytes(ReleasedSensor{key, version.timestamp, version.expires_at, version.row})});
+    } else if (std::ranges::binary_search(history_tables, program::get_table_id(key))) {
+      add_item(LinkedSensorItem{key, version});
     } else {
       add_item(RowItem{program::Key(key), {version.timestamp, version.expires_at, version.row}});
     }
@@ -316,6 +359,9 @@ void SnapshotWriter::add_sensors(SensorStore& sensors) {
     blocks.pop_front();
     return true;
   });
+  for (const program::TableId id : history_tables) {
+    add_history(sensors, id);
+  }
 }
 
 void SnapshotWriter::add_client_state(const ShardState& state) {

@@ -35,6 +35,7 @@ class SnapshotWriter {
   void add_shared(Tag tag, std::deque<std::shared_ptr<const Element>> elements);
   void add_rows(RowStore& rows);
   void add_sensors(SensorStore& sensors);
+  void add_history(const SensorStore& sensors, program::TableId id);
   void add_client_state(const ShardState& state);
   template <typename Owner>
   void add_groups(Owner owner, const GroupedRecords& records);

@@ -50,6 +50,25 @@ struct ReleasedSensorsItem {
   ByteView block;
 };
 
+/// A sensor of a table with history.
+struct LinkedSensorItem {
+  ByteView key;
+  Version version;
+};
+
+struct HistoryBlockItem {
+  program::TableId table = 0;
+  std::uint64_t number = 0;
+  VersionLog::Block block;
+};
+
+/// It follows the table's sensors and blocks. A block that is absent was discarded meanwhile.
+struct HistoryEndItem {
+  program::TableId table = 0;
+  std::uint64_t end_block_number = 0;
+  WallTime discarded_until;
+};
+
 struct RowGroupItem {
   /// See row_group.h.
   ByteView group;
@@ -85,6 +104,9 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<35, FenceRecord>,                             //
                               Tagged<36, BootRecord>,                              //
                               Tagged<49, ReleasedSensorsItem>,                     //
+                              Tagged<50, LinkedSensorItem>,                        //
+                              Tagged<51, HistoryBlockItem>,                        //
+                              Tagged<52, HistoryEndItem>,                          //
                               Tagged<56, MapItem<program::Key, RowEpisodes>>,      //
                               Tagged<57, MapItem<Bytes, EndedEpisode>>,            //
                               Tagged<58, AbandonedAction>,                         //

@@ -26,6 +26,17 @@ struct Version {
 
 class VersionLog {
  public:
+  /// The field order is part of the snapshot format.
+  struct Block {
+    Bytes data;
+    /// The latest timestamp at which one of its versions was superseded.
+    Timestamp superseded_at{};
+    /// The latest Version::expires_at.
+    WallTime max_expiry;
+
+    [[nodiscard]] std::size_t get_byte_count() const { return std::max(kBlockBytes, data.size()); }
+  };
+
   /// The share of a block that each version takes, if all rows have `row_bytes` bytes.
   static constexpr std::size_t estimate_bytes(std::size_t row_bytes) {
     const std::size_t byte_count = row_bytes + kMaxHeaderBytes;
@@ -45,6 +56,7 @@ class VersionLog {
     block.data.append(encoded);
     prefetch_tail(block.data.data() + block.data.size(), encoded.size());
     block.superseded_at = std::max(block.superseded_at, superseded_at);
+    block.max_expiry = std::max(block.max_expiry, version.expires_at);
     return address;
   }
 
@@ -61,10 +73,36 @@ class VersionLog {
 
   void drop_versions(Timestamp oldest_readable) {
     while (!blocks_.empty() && blocks_.front().superseded_at <= oldest_readable) {
-      byte_count_ -= std::max(kBlockBytes, blocks_.front().data.size());
-      blocks_.pop_front();
-      ++first_block_;
+      drop_first_block();
     }
+  }
+  void drop_first_block() {
+    byte_count_ -= blocks_.front().get_byte_count();
+    blocks_.pop_front();
+    ++first_block_;
+  }
+
+  /// False for address 0 too.
+  [[nodiscard]] bool has_version(VersionAddress address) const {
+    return static_cast<std::uint64_t>(address) >> kOffsetBits >= first_block_;
+  }
+  [[nodiscard]] const std::deque<Block>& get_blocks() const { return blocks_; }
+  [[nodiscard]] std::uint64_t get_first_block_number() const { return first_block_; }
+  [[nodiscard]] std::uint64_t get_end_block_number() const { return first_block_ + blocks_.size(); }
+  /// Makes `number` that of the next block. Drops all blocks, unless it is that already.
+  void skip_to_block(std::uint64_t number) {
+    if (number != get_end_block_number()) {
+      blocks_.clear();
+      byte_count_ = 0;
+      first_block_ = number;
+    }
+  }
+  void restore_block(std::uint64_t number, const Block& block) {
+    skip_to_block(number);
+    byte_count_ += block.get_byte_count();
+    blocks_.push_back({{}, block.superseded_at, block.max_expiry});
+    blocks_.back().data.reserve(block.get_byte_count());
+    blocks_.back().data.append(block.data);
   }
 
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
@@ -75,12 +113,6 @@ class VersionLog {
   static_assert(kBlockBytes <= std::size_t{1} << kOffsetBits);
   /// The encoding of a Version without its row.
   static constexpr std::size_t kMaxHeaderBytes = 40;
-
-  struct Block {
-    Bytes data;
-    /// The latest timestamp at which one of its versions was superseded.
-    Timestamp superseded_at{};
-  };
 
   std::deque<Block> blocks_;
   std::uint64_t first_block_ = 1;

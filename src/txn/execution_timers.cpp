@@ -115,7 +115,7 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
     if (only_shard.value_or(reading.shard) == reading.shard) {
       context_.send_request(reading.shard,
                             site::AwaitReading{header.id, reading.key, reading.stored_expiry,
-                                               transaction.control_point},
+                                               transaction.control_point, reading.is_frame},
                             header.criticality, header.deadline);
     }
   } else if (transaction.stage == Stage::kValidating) {

@@ -1,6 +1,7 @@
 #include "txn/read_set.h"
 
 #include "participant/read_service.h"
+#include "program/history_rows.h"
 #include "program/request_counter.h"
 
 namespace firmdb::txn {
@@ -231,7 +232,8 @@ state::ShardList ReadSet::list_pending_shards() const {
 state::ShardList ReadSet::list_shards_to_validate(Timestamp timestamp) const {
   return list_shards([&](const Entry& entry) {
     return entry.read_at.value_or(timestamp) != timestamp &&
-           !participant::is_system_key(entry.request.range.begin);
+           !participant::is_system_key(entry.request.range.begin) &&
+           !program::is_closed_history(entry.request, entry.rows);
   });
 }
 
@@ -259,7 +261,8 @@ std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
   std::size_t byte_count = 0;
   for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
-    if (entry.request.get_shard() != shard || !entry.read_at) {
+    if (entry.request.get_shard() != shard || !entry.read_at ||
+        program::is_closed_history(entry.request, entry.rows)) {
       continue;
     }
     if (const auto& check = request.lock_check;
@@ -283,7 +286,7 @@ void AttemptReadSource::read_local_rows(ReadSet::Entry& entry) {
       reads_.is_full() || participant::is_system_key(request.range.begin)) {
     return;
   }
-  const bool is_bounded = !request.range.is_point();
+  const bool is_bounded = !request.range.is_point() || program::reads_history(request);
   if (!local_read_) {
     local_read_.emplace(participant::RangeRead{
         .store = context_.state.rows,
@@ -325,7 +328,7 @@ std::optional<program::StoredRows> AttemptReadSource::read_rows(
     reads_.replace_snapshot_read(request);
   } else if (is_new) {
     read_local_rows(*entry);
-  } else if (!request.range.is_point()) {
+  } else if (!request.range.is_point() || program::reads_history(request)) {
     range_cost_ += entry->rows.row_count;
     has_withheld_rows_ |= entry->read_at && (range_cost_ > kMaxStepCost ||
                                              entry->rows.bytes.size() > kMaxInlineRangeBytes);

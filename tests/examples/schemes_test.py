@@ -74,6 +74,43 @@ class SchemesTest(ClusterTestCase):
         self.assertEqual(outcome.message, "UPDATE load_relief SET shed_mw = 50 WHERE site = 0")
         self.assertEqual(self.get_shed_mw(0), 0)
 
+    def test_angle_difference(self):
+        self.define_example("angle_difference")
+        self.addCleanup(
+            self.client.apply_definitions,
+            "DROP TABLE bus_angle; DROP PROCEDURE check_angle;",
+        )
+        self.addCleanup(self.client.execute_sql, "DELETE FROM firmdb_hold_offs WHERE site = 1")
+        late_frame_count = 3
+        crossing_frame = 60
+        start_time = datetime.now(UTC)
+
+        def make_row(site, frame):
+            lead = 0 if site == 1 else 25 if frame < crossing_frame else 35
+            return (
+                site,
+                1,
+                math.remainder(3 * frame + lead, 360),
+                start_time + frame * SAMPLE_PERIOD,
+            )
+
+        frame = 0
+        while self.get_shed_mw(1) == 0:
+            self.assertLess(frame * SAMPLE_PERIOD.total_seconds(), TIMEOUT_SECONDS)
+            due_at = start_time + frame * SAMPLE_PERIOD
+            time.sleep(max((due_at - datetime.now(UTC)).total_seconds(), 0))
+            rows = [make_row(0, frame), make_row(1, frame - late_frame_count)]
+            self.client.queue_readings("bus_angle", rows)
+            frame += 1
+        self.client.flush_readings()
+        trips = self.client.execute_sql(
+            "SELECT event_time FROM firmdb_transactions WHERE status = 'committed' "
+            "AND procedure_name = 'shed_block' AND event_time >= $1",
+            [start_time],
+        ).rows
+        self.assertEqual(len(trips), 1)
+        self.assertGreaterEqual(trips[0][0], start_time + crossing_frame * SAMPLE_PERIOD)
+
     def test_corridor(self):
         self.define_example("corridor")
         opened_at = None

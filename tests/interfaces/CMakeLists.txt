@@ -6,6 +6,7 @@ list(APPEND suites join_check large_table login driver_values statement_descript
 if(TARGET firmdb_python)
   list(APPEND suites python_package python_exit unreachable_site alter_table lost_site event_log)
   list(APPEND suites python_robustness cluster_file_reload replaced_table backup commit_report)
+  list(APPEND suites history)
   list(APPEND suites python_feed client_limit returning shards lost_shard)
 endif()
 foreach(suite ${suites})

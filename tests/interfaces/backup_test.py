@@ -169,6 +169,17 @@ class BackupTest(unittest.TestCase):
         self.run_successfully("restore", self.backup_file)
         self.assertEqual(self.execute_sql("SELECT count(*) FROM account"), [(40_003,)])
 
+    def test_restored_table_keeps_its_history_option(self) -> None:
+        self.client.apply_definitions(
+            """CREATE TABLE pmu (site int PRIMARY KEY, at timestamptz)
+                WITH (site_column = site, time_column = at, valid_for = '1min');
+            ALTER TABLE pmu SET (history = '5min')"""
+        )
+        self.replace_cluster()
+        rows = [(1, datetime.now(UTC)), (1, datetime.now(UTC))]
+        self.client.publish_readings("pmu", rows)
+        self.assertEqual(self.execute_sql("SELECT * FROM pmu_history"), rows)
+
     def test_erased_site_fails_the_backup(self) -> None:
         self.write_backup()
         self.erase_sites(0)

@@ -27,6 +27,8 @@ set_tests_properties(sim.protection_schemes PROPERTIES PROCESSORS 2 TIMEOUT 1200
 add_test(NAME sim.retries COMMAND firmdb-sim --variant retries --seeds 1..30 --jobs 2)
 set_tests_properties(sim.retries PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 
+add_test(NAME sim.history COMMAND firmdb-sim --variant history --seeds 1..10 --jobs 2)
+set_tests_properties(sim.history PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 add_test(NAME sim.sensor_retirement
          COMMAND firmdb-sim --variant sensor_retirement --seeds 1..10 --jobs 2)
 set_tests_properties(sim.sensor_retirement PROPERTIES PROCESSORS 2 TIMEOUT 1200)

@@ -109,7 +109,7 @@ TEST_F(AlterTableTest, OtherFormsGetAnErrorWithTheirPosition) {
            {"ALTER TABLE t ALTER n TYPE bigint", unsupported, "ALTER"},
            {"ALTER TABLE t ALTER n SET DEFAULT 1", unsupported, "ALTER"},
            {"ALTER TABLE t ADD CHECK (n > 0)", unsupported, "ALTER"},
-           {"ALTER TABLE flow RESET (valid_for)", unsupported, "ALTER"},
+           {"ALTER TABLE flow RESET (valid_for)", "only the option history", "valid_for"},
            {"ALTER TABLE t RENAME n TO m", "RENAME is not supported", "ALTER"},
            {"ALTER TABLE u ADD a int", "does not exist", "u ADD"},
            {"ALTER TABLE firmdb_rules ADD a int", "system table", "firmdb"},
@@ -124,7 +124,8 @@ TEST_F(AlterTableTest, OtherFormsGetAnErrorWithTheirPosition) {
            {"ALTER TABLE t ADD a text DEFAULT '" + std::string(1024, 'x') + "'", "1024", "a text"},
            {"ALTER TABLE flow ADD a float8 DEFAULT 'NaN'", "must be finite", "'NaN"},
            {"ALTER TABLE t SET (valid_for = '1s')", "not a reading table", "valid_for"},
-           {"ALTER TABLE flow SET (time_column = at)", "only valid_for can", "time_column"},
+           {"ALTER TABLE flow SET (time_column = at)", "only valid_for and history can",
+            "time_column"},
            {"ALTER TABLE flow SET (valid_for)", "exactly one value", "valid_for"},
            {"ALTER TABLE flow SET (valid_for = '0s')", "above 0", "valid_for"},
            {"CREATE TABLE u (a blob); ALTER TABLE u ADD b int", "blob", "blob"}}) {
