@@ -63,12 +63,18 @@ the outcome at a subscriber, over 40 firings, which all commit. Each row adds to
 The limit for this design is 3R + W = 54.8 ms and four log writes. Without reading the breakers, about a third of the firings select one that they
 have not locked, and take one more R. None takes two, because the retry locks the whole small table. The checks take 31 ms, and up to 66 ms behind a lock.
 
+On real processes at 3e78a13b, with 0.9 cores of steal, all 1,000 firings committed in each of the three cases. Their p50 and p99 were 62 and 67, 61 and 67, and 63 and 85 ms.
+Before the change of joins, on a loaded host, the first case had 78 and 96 ms.
+
 **A locking read that nothing needed.** `SET load_kw = flow_mw` locked its row in the run that still awaited the reading, although the next run
 made it an intent. Hundreds of writers of one row under a slow sensor then missed their deadlines in the lock queue. That run now skips the update.
 
 **Overload.** I had assumed that wound-wait suffices. At 60 firings a second on the same breakers, 6 of 400 committed on real processes: the earliest deadline
 always got the lock, just too late to use it. A request now ends once a grant could no longer lead to a commit. In simulated time 66 of 180 commit, which is the
 rows' capacity of about 20 a second.
+
+**The plain storm.** By callgrind, one more action took 250,185 instructions at c21c3207 and 250,698 at 3e78a13b. One more check took 91,453 and 92,180, with
+four more bytes of messages. The simulated latencies were identical.
 
 ## A check, a plan and updates
 
