@@ -228,8 +228,12 @@ void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
   } else if (request.header.criticality >=
                  context_.router.get_link_level(request.header.get_home()) ||
              is_locking(request)) {
-    // Otherwise the reply would only wait for the link. Home repeats the request.
     schedule_read(std::move(pending));
+  } else {
+    // The reply would only wait for the link. Home repeats the request, which needs its snapshot.
+    const WallTime now = context_.node.now.wall;
+    context_.log.retain_snapshot(
+        request.snapshot, std::clamp(request.header.deadline, now, now + kReplyRetention) - now);
   }
 }
 
