@@ -448,19 +448,29 @@ bool Publisher::try_send_batches(const PublicationPointer& publication, ShardId 
                           .published_at = publication->published_at},
         [this, publication, shard, samples,
          &window](const Result<protocol::PublishReply>& response) {
-          if (const auto* reply = std::get_if<protocol::PublishReply>(&response);
-              reply != nullptr && reply->has_backlog) {
-            window.limit.reduce_limit(1, context_.get_time());
-            if (reply->error) {
-              window.wait_limit.record_refusal(context_.get_time());
-            }
-          }
+          record_backlog(window, shard, response);
           window.limit.remove_request();
           --publication->queues.at(shard).in_flight_count;
           handle_response(publication, shard, *samples, response);
         });
   }
   return true;
+}
+
+// A leader that answers Hellos and no publish is too far behind to report that.
+void Publisher::record_backlog(Window& window, ShardId shard,
+                               const Result<protocol::PublishReply>& response) {
+  const MonotonicTime now = context_.get_time();
+  const auto* reply = std::get_if<protocol::PublishReply>(&response);
+  const ShardSession& session = context_.use_session(shard);
+  if (reply != nullptr ? reply->has_backlog
+                       : std::get<Error>(response).reason == Reason::kDeadlineMissed &&
+                             session.has_leader() && now < session.get_silence_deadline()) {
+    window.limit.reduce_limit(1, now);
+    if (reply == nullptr || reply->error) {
+      window.wait_limit.record_refusal(now);
+    }
+  }
 }
 
 void Publisher::handle_response(const PublicationPointer& publication, ShardId shard,

@@ -63,6 +63,9 @@ class Publisher {
   /// Returns false if the limit of `window` holds a batch back.
   bool try_send_batches(const PublicationPointer& publication, ShardId shard, Window& window);
   void release_waiters(ShardId shard, Window& window);
+  /// Reduces the limit of `window` if `response` shows that the leader of `shard` is behind.
+  void record_backlog(Window& window, ShardId shard,
+                      const Result<protocol::PublishReply>& response);
   void handle_response(const PublicationPointer& publication, ShardId shard,
                        std::vector<Sample>& samples,
                        const Result<protocol::PublishReply>& response);
