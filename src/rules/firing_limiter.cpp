@@ -89,7 +89,8 @@ bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Ta
   const MonotonicTime now = context_.node.now.monotonic;
   const Criticality criticality = rule.is_shadow ? 0 : evaluate_criticality(rule, cells);
   // An expiry event recurs only after valid_for, which the top class must not wait for.
-  if ((is_expiry && context_.node.policy.is_top(criticality)) ||
+  if ((is_expiry && (context_.node.policy.is_top(criticality) ||
+                     !admission_.has_waiting_firing(rule.id, criticality))) ||
       try_charge_firing(rule, table, cells, criticality)) {
     return false;
   }

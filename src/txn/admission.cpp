@@ -101,10 +101,15 @@ std::size_t Admission::count_reported_waiters(const TransactionId& id) const {
   return 0;
 }
 
+const Admission::Waiters::Entry* Admission::find_first_firing(program::RuleId rule,
+                                                              Criticality criticality) const {
+  const Waiters& waiters = uses_background(rule) ? background_waiters_ : waiters_;
+  return waiters.find_first_entry(get_rank(criticality), rule).first;
+}
+
 bool Admission::is_rule_overdue(program::RuleId rule, Criticality criticality) const {
   const MonotonicTime now = context_.node.now.monotonic;
-  const Waiters& waiters = uses_background(rule) ? background_waiters_ : waiters_;
-  const Waiters::Entry* first = waiters.find_first_entry(get_rank(criticality), rule).first;
+  const Waiters::Entry* first = find_first_firing(rule, criticality);
   return first != nullptr && now - first->queued_at > first->expires_at - now;
 }
 

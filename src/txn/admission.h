@@ -49,6 +49,9 @@ class Admission {
   /// If the client of transaction `id`, which was just submitted, should be told of a backlog: how
   /// many of its transactions like `id` wait. Otherwise 0.
   [[nodiscard]] std::size_t count_reported_waiters(const TransactionId& id) const;
+  [[nodiscard]] bool has_waiting_firing(program::RuleId rule, Criticality criticality) const {
+    return find_first_firing(rule, criticality) != nullptr;
+  }
   /// Whether a firing of `rule` has waited for half of the time that it can wait. A further one
   /// would only displace it.
   [[nodiscard]] bool is_rule_overdue(program::RuleId rule, Criticality criticality) const;
@@ -81,6 +84,9 @@ class Admission {
   [[nodiscard]] bool can_start(Criticality criticality, sched::ProgramId program) const;
   /// When the background threads have time for another transaction of `rank`.
   [[nodiscard]] MonotonicTime get_background_start_time(int rank) const;
+  /// Returns the waiting firing of `rule` that expires first, or nullptr.
+  [[nodiscard]] const Waiters::Entry* find_first_firing(program::RuleId rule,
+                                                        Criticality criticality) const;
   /// Returns the queue whose next entry can start, or nullptr.
   Waiters* find_ready_waiters();
   std::optional<Waiters::Entry> take_waiter(const TransactionId& id);
