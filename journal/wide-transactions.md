@@ -18,7 +18,7 @@ compared versions, which any write changes.
 | A vote in several steps | A reader could pass the rows that have no intent yet. Not built: the limit for each shard bounds the step instead. |
 
 The mask travels as one more kind of read filter, so a request without it has no further byte. A site returns NULL
-in the other columns. That halves the reply, and turns a column that the compiler forgets into a wrong result in
+in the other columns. That shortens the reply, and turns a column that the compiler forgets into a wrong result in
 any test, instead of a rare race.
 
 A `SELECT` of a writer has a mask too, because a real procedure first sums what it will shed. A transaction that
@@ -32,6 +32,9 @@ cannot write has none: its statements would no longer share their reads.
 - After `ADD COLUMN`, any update pads its row, which changes the bytes of a used column but not its value.
 - The benchmark's lock probe assigned a constant, so it would have passed a leaked intent. It now reads the column
   that every writer assigns.
+
+The simulator's variant `wide_sheds` detects its two mutations at seeds 1 and 4. Seeds 1 to 900 had no safety violation. Seed 367
+had a late lock of a blind write: one witness had lost power, and the other, with two restarted replicas, did not answer until it returned.
 
 ## Measurements
 
@@ -63,6 +66,8 @@ I expected short top-class writes to preempt the shed, because its intents delay
 
 ## What remains
 
+- The goal of 99 in 100 is not shown: the shorter steps have no run on a quiet machine. On the loaded host, 23 of 24 were on time.
+  The cost for the plain storm was not measured by itself.
 - On the loaded host, the run ends 43 ms after the start, of which 15 ms are the round trip. A worker thread shares
   its CPUs with the leaders, and a run that ends after about 95 ms misses the control point.
   Sites could evaluate the condition and send half as many rows, which needs a wire format for expressions.
