@@ -17,7 +17,7 @@ constexpr std::array kVariantNames{
     "standard",     "dense_faults",       "full_blocks", "contended_guards", "protection_schemes",
     "partitions",   "one_fault",          "two_faults",  "retries",          "sensor_retirement",
     "history",      "speculative_guards", "membership",  "upgrade",          "wide_sheds",
-    "live_sensors", "site_recovery"};
+    "live_sensors", "site_recovery",      "signals"};
 
 struct CommandOptions {
   std::string seeds;

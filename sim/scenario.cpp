@@ -1,6 +1,7 @@
 #include "sim/scenario.h"
 
 #include "sim/model/live_sensor_rules.h"
+#include "sim/model/signal_rules.h"
 #include "sim/model/speculative_rules.h"
 #include "sim/workloads/frame_workload.h"
 #include "sim/workloads/meter_workload.h"
@@ -250,6 +251,19 @@ void use_long_sensor_load(Scenario& scenario) {
   scenario.faults.mean_interval *= 3;
 }
 
+void use_signals(Random& random, Scenario& scenario) {
+  scenario.signals = {.mean_interval = random.draw_duration(5ms, 40ms),
+                      .alarm_ratio = 0.05,
+                      .silence_ratio = 0.01,
+                      .feed_fault_ratio = 0.01};
+  scenario.load_duration = std::max<Duration>(scenario.load_duration, 2s);
+  scenario.transactions.mean_interval = 50ms;
+  scenario.sensors.reset();
+  scenario.burst_count = 0;
+  // The checks need every outcome.
+  scenario.cluster.engine.outcome_retention_bytes = EngineOptions{}.outcome_retention_bytes;
+}
+
 void use_spare_nodes(ClusterOptions& cluster) {
   cluster.replica_count = 3;
   cluster.spare_count = 3;
@@ -306,6 +320,7 @@ void use_shards(Random& random, Scenario& scenario) {
     }
   }
   scenario.shard_range_sizes[kFrameTable] = 1;
+  scenario.shard_range_sizes.insert({{kSignalTable, 1}, {kSignalSettingTable, 1}});
 }
 
 }  // namespace
@@ -354,6 +369,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     use_wide_sheds(random, scenario);
   } else if (variant == Variant::kLiveSensors) {
     use_live_sensors(random, scenario);
+  } else if (variant == Variant::kSignals) {
+    use_signals(random, scenario);
   } else if (variant == Variant::kMembership) {
     use_spare_nodes(scenario.cluster);
   } else if (variant == Variant::kUpgrade) {

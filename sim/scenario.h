@@ -32,6 +32,8 @@ struct Scenario {
   bool has_schemes = false;
   /// The same for sim/model/retry_rules.h.
   bool has_retries = false;
+  /// Adds the table and rules of sim/model/signal_rules.h.
+  std::optional<SensorWorkloadOptions> signals;
   /// Adds the table and workload of sim/workloads/meter_workload.h.
   bool has_meters = false;
   /// The same for sim/workloads/frame_workload.h.
@@ -83,6 +85,8 @@ enum class Variant : std::uint8_t {
   kLiveSensors,
   /// Sites are destroyed and recovered, among the seed's faults. RecoverySimulation runs it.
   kSiteRecovery,
+  /// Rules with windows and settings.
+  kSignals,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

@@ -4,6 +4,7 @@
 #include "sim/model/live_sensor_rules.h"
 #include "sim/model/retry_rules.h"
 #include "sim/model/shed_operations.h"
+#include "sim/model/signal_rules.h"
 #include "sim/model/speculative_rules.h"
 #include "sim/workloads/definition_workload.h"
 #include "sim/workloads/subscriber.h"
@@ -86,6 +87,7 @@ bool Simulation::load_database() {
   if (!apply_script(make_schema_script(cluster_.get_site_count())) ||
       (scenario_.has_schemes && !apply_script(make_scheme_script(cluster_.get_site_count()))) ||
       (scenario_.has_retries && !define_retry_rules()) ||
+      (scenario_.signals && !define_signal_rules()) ||
       (scenario_.has_speculative_rules && !apply_script(make_speculative_script())) ||
       (scenario_.has_sheds && !apply_script(make_shed_script())) ||
       (scenario_.has_live_sensors &&
@@ -139,7 +141,16 @@ void Simulation::start_workloads(WallTime end_time) {
         continue;
       }
       const RowKey sensor{client->get_home(), id};
-      sensors_.emplace_back(cluster_, *client, sensor, *scenario_.sensors, history_)
+      sensors_
+          .emplace_back(cluster_, *client, kSensorTable, sensor, *scenario_.sensors,
+                        history_.sensors[sensor])
+          .start(end_time);
+    }
+    for (std::int64_t id = 0; scenario_.signals && id < kSignalsPerSite; ++id) {
+      const RowKey signal{client->get_home(), id};
+      sensors_
+          .emplace_back(cluster_, *client, kSignalTable, signal, *scenario_.signals,
+                        history_.signals[signal])
           .start(end_time);
     }
     if (scenario_.has_frames) {
@@ -219,6 +230,19 @@ bool Simulation::define_retry_rules() {
                                       .sql = make_retry_rule(RetryRoot::kDebit, site_count)}});
   return findings_.expect(std::holds_alternative<DefinitionResult>(result), "progress.definitions",
                           "{}", result);
+}
+
+bool Simulation::define_signal_rules() {
+  return apply_script(make_signal_script()) &&
+         std::ranges::all_of(clients_, [this](ClientProcess* client) {
+           return expect_progress("progress.initial_load", [&] {
+             const auto result = client->run_request<TransactionResult>(
+                 &ClientCore::execute_sql, client->create_ticket({}),
+                 make_signal_settings(client->get_home()), Row{});
+             history_.load_transactions.insert(result.id);
+             return result.decision.status == Status::kCommitted;
+           });
+         });
 }
 
 bool Simulation::apply_script(std::string script) {

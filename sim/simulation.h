@@ -53,6 +53,7 @@ class Simulation {
 
   bool expect_progress(std::string_view check, const std::function<bool()>& condition);
   bool define_retry_rules();
+  bool define_signal_rules();
   /// Adds the scenario's shard options to the tables that `script` creates.
   bool apply_script(std::string script);
 

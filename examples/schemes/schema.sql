@@ -9,6 +9,11 @@ CREATE TABLE tie_flow (
     PRIMARY KEY (site, line)
 ) WITH (site_column = site, time_column = sampled_at, valid_for = '2s');
 
+CREATE TABLE line_setting (
+    site integer, line integer, pickup_mw double precision, time_dial double precision,
+    criticality integer, PRIMARY KEY (site, line)
+) WITH (site_column = site);
+
 -- An actuator follows this table.
 CREATE TABLE load_relief (
     site integer PRIMARY KEY, shed_mw bigint NOT NULL
@@ -19,4 +24,5 @@ BEGIN
     UPDATE load_relief SET shed_mw = shed_mw + p_mw WHERE site = p_site;
 END $$;
 
+INSERT INTO line_setting VALUES (0, 1, 1000, 0.05, 14);
 INSERT INTO load_relief VALUES (0, 0), (1, 0), (2, 0);

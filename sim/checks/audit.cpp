@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/faults/fault_injector.h"
+#include "sim/model/signal_rules.h"
 #include "sim/workloads/meter_workload.h"
 #include "state/firing.h"
 #include "state/firing_id.h"
@@ -99,7 +100,8 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
   }
   std::erase_if(transactions, [](const auto& entry) {
     return entry.second.streamed != nullptr &&
-           entry.second.streamed->record.info.procedure == kMeterProcedure;
+           (entry.second.streamed->record.info.procedure == kMeterProcedure ||
+            entry.second.streamed->record.info.procedure == kSignalProcedure);
   });
 }
 

@@ -29,6 +29,8 @@ void check_frames(const Audit& audit);
 void check_triggers(const Audit& audit);
 /// P4: the rules of sim/model/scheme_rules.h fire and write as their options state.
 void check_schemes(const Audit& audit);
+/// The rules of sim/model/signal_rules.h see the windows of sim/model/window_model.h.
+void check_signals(const Audit& audit);
 /// The rules of sim/model/retry_rules.h retry and report their failed children as docs/rules.md
 /// states.
 void check_retries(const Audit& audit);
@@ -42,8 +44,8 @@ void check_events(const Audit& audit);
 inline void check_history(const Audit& audit) {
   for (const auto check :
        {check_atomicity, check_serializability, check_session_order, check_real_time_order,
-        check_readings, check_meters, check_frames, check_triggers, check_schemes, check_retries,
-        check_streams, check_events, check_timeliness, check_shedding_order}) {
+        check_readings, check_meters, check_frames, check_triggers, check_schemes, check_signals,
+        check_retries, check_streams, check_events, check_timeliness, check_shedding_order}) {
     check(audit);
   }
 }

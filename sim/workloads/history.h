@@ -186,6 +186,7 @@ struct History {
   std::deque<ClientTransaction> transactions;
   std::map<RowKey, SensorHistory> sensors;
   std::map<RowKey, SensorHistory> meters;
+  std::map<RowKey, SensorHistory> signals;
   std::deque<MeterQuery> meter_queries;
   std::map<RowKey, SensorHistory> frames;
   std::deque<FrameQuery> frame_queries;

@@ -32,7 +32,7 @@ void SensorWorkload::publish_after(Duration delay, WallTime sampled_at) {
   cluster_.get_scheduler().schedule_after(delay, [this, sampled_at] {
     Sample& sample = samples_.at(sampled_at);
     sample.publications.push_back(client_.start_request<PublishResult>(
-        &client::ClientCore::publish_readings, std::string(kSensorTable),
+        &client::ClientCore::publish_readings, table_,
         std::vector<Row>{{sensor_.site, sensor_.id, sample.level, sampled_at}}));
   });
 }

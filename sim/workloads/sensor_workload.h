@@ -19,13 +19,14 @@ struct SensorWorkloadOptions {
 /// The feed of one sensor. Every level is unique among the sensor's samples.
 class SensorWorkload {
  public:
-  SensorWorkload(Cluster& cluster, ClientProcess& client, RowKey sensor,
-                 const SensorWorkloadOptions& options, History& history)
+  SensorWorkload(Cluster& cluster, ClientProcess& client, std::string_view table, RowKey sensor,
+                 const SensorWorkloadOptions& options, SensorHistory& samples)
       : cluster_(cluster),
         client_(client),
+        table_(table),
         sensor_(sensor),
         options_(options),
-        samples_(history.sensors[sensor]) {}
+        samples_(samples) {}
 
   void start(WallTime end_time);
 
@@ -34,6 +35,7 @@ class SensorWorkload {
 
   Cluster& cluster_;
   ClientProcess& client_;
+  std::string table_;
   RowKey sensor_;
   SensorWorkloadOptions options_;
   SensorHistory& samples_;

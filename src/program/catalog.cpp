@@ -1,5 +1,7 @@
 #include "program/catalog.h"
 
+#include "program/rule_index.h"
+
 namespace firmdb::program {
 namespace {
 
@@ -10,6 +12,14 @@ typename Map::mapped_type find_object(const Map& objects, Name name) {
 }
 
 }  // namespace
+
+Duration get_sample_retention(const Table& table) {
+  const Duration length =
+      table.rule_index != nullptr ? table.rule_index->get_max_window_length() : Duration();
+  // A sample can be valid_for old, and its window needs the last one up to valid_for before its
+  // start.
+  return std::max(table.history, length > Duration() ? length + (2 * table.valid_for) : length);
+}
 
 const Table* Catalog::find_table(std::string_view name) const {
   return find_object(tables_by_name, name);

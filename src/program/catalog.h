@@ -65,13 +65,14 @@ struct Rule {
   bool depends_on_sample = false;
   /// It is a kReading rule with OLD.
   bool uses_previous_sample = false;
-  /// It has OLD, `pickup_delay` or `reset_when`, so a sample that fires nothing may affect it.
+  bool has_windows = false;
+  /// It has OLD, a window, `pickup_delay` or `reset_when`, so a sample that fires nothing may
+  /// affect it.
   bool needs_every_sample = false;
   RepeatPolicy repeat = RepeatPolicy::kUntilCommitted;
   /// For RepeatPolicy::kInterval; also the period of a timer rule.
   Duration repeat_interval{};
-  /// These are 0 if the rule lacks the option.
-  Duration pickup_delay{};
+  /// 0 if the rule lacks the option.
   Duration hold_off{};
   /// Name of the triggered procedure.
   std::string procedure;
@@ -163,7 +164,7 @@ struct Table {
 inline constexpr std::string_view kHistorySuffix = "_history";
 
 /// How long all replicas keep the superseded samples of `table`. 0: while a snapshot can read them.
-inline Duration get_sample_retention(const Table& table) { return table.history; }
+Duration get_sample_retention(const Table& table);
 
 inline constexpr std::string_view kAdministratorRole = "admin";
 

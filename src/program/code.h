@@ -181,16 +181,21 @@ struct RuleKey {
   auto operator<=>(const RuleKey&) const = default;
 };
 
+struct RuleInputs;
+
 /// The row of a rule is NEW or OLD, or NEW followed by OLD for RuleEvent::kUpdate and with
-/// Rule::uses_previous_sample.
+/// Rule::uses_previous_sample. The cells of its `inputs` follow those of two rows.
 struct RuleCode {
   ExpressionPool pool;
   const Expression* condition = nullptr;
   TriggerCall action;
   /// Null if the rule lacks the option.
   const Expression* reset_condition = nullptr;
+  const Expression* pickup_delay = nullptr;
   const Expression* hold_off_group = nullptr;
   const Expression* hold_off_site = nullptr;
+  /// Null if the rule has no window and no setting: rule_inputs.h.
+  std::shared_ptr<const RuleInputs> inputs;
   /// Distinct. A row that satisfies `condition` has one of them.
   std::vector<RuleKey> keys;
   /// In it, `condition` is false and `reset_condition` is true.

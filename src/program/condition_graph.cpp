@@ -37,6 +37,24 @@ bool has_node_value(const Expression* expression) {
 
 }  // namespace
 
+Bytes encode_node_identity(const Expression& expression,
+                           const std::vector<std::uint32_t>& operands) {
+  const Datum constant = expression.constant;
+  const bool has_text = constant.kind == DatumKind::kText || constant.kind == DatumKind::kNumeric;
+  ByteWriter writer;
+  encode_to(writer, expression.operation);
+  encode_to(writer, expression.type);
+  encode_to(writer, expression.index);
+  encode_to(writer, operands);
+  encode_to(writer, constant.kind);
+  if (has_text) {
+    encode_to(writer, constant.get_text());
+  } else {
+    encode_to(writer, constant.integer);
+  }
+  return Bytes(writer.get_view());
+}
+
 class ConditionGraph::Builder {
  public:
   Builder(ConditionGraph& graph, std::size_t column_count)
@@ -56,8 +74,9 @@ class ConditionGraph::Builder {
       operands.push_back(add_expression(operand));
       node.uses_old_row = node.uses_old_row || graph_.nodes_[operands.back()].uses_old_row;
     }
-    const auto [entry, is_new] = indexes_.try_emplace(
-        encode_identity(*expression, operands), static_cast<std::uint32_t>(graph_.nodes_.size()));
+    const auto [entry, is_new] =
+        indexes_.try_emplace(encode_node_identity(*expression, operands),
+                             static_cast<std::uint32_t>(graph_.nodes_.size()));
     if (!is_new) {
       return entry->second;
     }
@@ -105,24 +124,6 @@ class ConditionGraph::Builder {
       default:
         return NodeKind::kOperator;
     }
-  }
-
-  static Bytes encode_identity(const Expression& expression,
-                               const std::vector<std::uint32_t>& operands) {
-    const Datum constant = expression.constant;
-    const bool has_text = constant.kind == DatumKind::kText || constant.kind == DatumKind::kNumeric;
-    ByteWriter writer;
-    encode_to(writer, expression.operation);
-    encode_to(writer, expression.type);
-    encode_to(writer, expression.index);
-    encode_to(writer, operands);
-    encode_to(writer, constant.kind);
-    if (has_text) {
-      encode_to(writer, constant.get_text());
-    } else {
-      encode_to(writer, constant.integer);
-    }
-    return Bytes(writer.get_view());
   }
 
   void append_node(const Node& node, double initial_value) {

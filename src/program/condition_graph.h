@@ -7,6 +7,10 @@
 
 namespace firmdb::program {
 
+/// Equal for the nodes that compute the same from the same `operands`.
+Bytes encode_node_identity(const Expression& expression,
+                           const std::vector<std::uint32_t>& operands);
+
 class ConditionGraph {
  public:
   /// Evaluates each node at most once, for one sample.

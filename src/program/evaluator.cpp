@@ -4,6 +4,7 @@
 #include "program/lookups.h"
 #include "program/operators.h"
 #include "program/record_fields.h"
+#include "program/rule_inputs.h"
 #include "program/speculation.h"
 #include "program/subquery.h"
 #include "program/template_recorder.h"
@@ -100,6 +101,8 @@ Datum evaluate_coalesce(Execution& execution, const ExpressionList& operands, co
       return evaluate_subquery(execution, static_cast<const Subquery&>(expression), row);
     case Operation::kRecordField:
       return evaluate_record_field(execution, expression);
+    case Operation::kRequiredSetting:
+      return evaluate_required_setting(execution, expression, row);
     default:
       return evaluate_context_function(execution, expression.operation);
   }

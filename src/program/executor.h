@@ -210,18 +210,6 @@ ExecutionResult execute_deferred(const ExecutionContext& context, ReadSource& so
 void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
                          std::vector<const Rule*>& rules);
 
-/// Whether the `reset_when` of `rule` holds for `row`. One that cannot be evaluated does not.
-bool is_reset_due(const Rule& rule, const Row& row);
-
-/// Replaces the fields of `hold_off` by the `hold_off_group` and `hold_off_site` that `rule` has.
-std::optional<Error> evaluate_hold_off(const Rule& rule, const Row& row, SiteId site_count,
-                                       HoldOff& hold_off);
-
-/// Evaluates the action of a rule that find_matching_rules() returned for `row`. After an error,
-/// `trigger` describes the firing to record as aborted, and its contingency.
-std::optional<Error> evaluate_rule_action(const Rule& rule, const Row& row, SiteId site_count,
-                                          Trigger& trigger);
-
 /// Coerces an untrusted `row` to the column types of `table` and checks its constraints and size.
 /// For a reading table, also rejects infinity, a NaN key and a NULL or out-of-range sample time.
 std::optional<Error> validate_row(const Table& table, Row& row);

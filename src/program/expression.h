@@ -33,6 +33,8 @@ enum class Operation : std::uint8_t {
   /// Operands: the variable of a field that may be absent or have another type, and its name.
   /// Expression::index is that of the variable, or 0.
   kRecordField,
+  /// Fails if its first operand is NULL. The others are the name and the key of a rule's setting.
+  kRequiredSetting,
 
   kAnd,
   kOr,
@@ -47,6 +49,8 @@ enum class Operation : std::uint8_t {
   kGreatest,
   /// Addition that skips a NULL operand, as sum() does.
   kAccumulate,
+  /// The same for two results of kMoments.
+  kMergeMoments,
 
   // The rest yield NULL if an operand is NULL.
   kNot,
@@ -84,6 +88,10 @@ enum class Operation : std::uint8_t {
   kTrigonometric,
   kAtan2,
   kAtan2Degrees,
+  /// The state of stddev() and regr_slope() for one pair (y, x), and their results: moments.h.
+  kMoments,
+  kStandardDeviation,
+  kRegressionSlope,
   /// Only for guards (double_rank.h): to_rank() plus an offset, and find_lowest_augend_rank().
   kRank,
   kLowestAugendRank,

@@ -1,6 +1,7 @@
 #include "program/operators.h"
 
 #include "program/double_rank.h"
+#include "program/moments.h"
 #include "program/symbol.h"
 #include "program/trigonometry.h"
 
@@ -16,6 +17,7 @@ Datum apply_to_null(Operation operation, Datum left, Datum right) {
     case Operation::kLeast:
     case Operation::kGreatest:
     case Operation::kAccumulate:
+    case Operation::kMergeMoments:
       return left.is_null() ? right : left;
     default:
       return {};
@@ -51,6 +53,11 @@ Datum apply_operator(Execution& execution, Operation operation, Type type, Datum
     case Operation::kAtan2:
     case Operation::kAtan2Degrees:
       return apply_trigonometry(execution, operation, left, right);
+    case Operation::kMergeMoments:
+    case Operation::kMoments:
+    case Operation::kStandardDeviation:
+    case Operation::kRegressionSlope:
+      return apply_moments_operator(execution, operation, left, right);
     case Operation::kRank:
       return make_integer(to_rank(left.real) + right.integer);
     case Operation::kLowestAugendRank:

@@ -20,6 +20,10 @@ struct Reading {
   std::size_t first_cell = 0;
   /// The rules that find_affected_rules() returns.
   absl::InlinedVector<RuleId, 4> matching_rules;
+  /// How many of those have RuleCode::inputs. Only a reading that waits has any.
+  std::uint32_t input_rule_count = 0;
+  /// It has matched no rule with settings, and its table has no window.
+  bool skips_inputs = false;
 };
 
 class ReadingDecoder {
@@ -31,7 +35,7 @@ class ReadingDecoder {
   /// Fills a new `reading` from the untrusted `row`, with the checks of validate_row().
   /// `reading.row` is valid while `row` is, and until release_rows().
   std::optional<Error> decode_reading(const Table& table, ByteView row, Reading& reading);
-  /// Fills `reading.matching_rules`.
+  /// Fills `reading.matching_rules`. Requires that `table` has rules.
   void match_rules(const Table& table, Reading& reading);
   /// The `matching_rules` of the latest match_rules().
   [[nodiscard]] std::span<const Rule* const> get_matching_rules() const { return rules_; }

@@ -4,6 +4,7 @@
 
 #include "program/condition_graph.h"
 #include "program/key.h"
+#include "program/rule_inputs.h"
 #include "program/table_ranks.h"
 
 namespace firmdb::program {
@@ -23,6 +24,10 @@ absl::InlinedVector<RuleIndex::Action, 2> list_actions(const Rule& rule) {
     actions.emplace_back(call.contingency->procedure_name, criticality);
   }
   return actions;
+}
+
+std::span<const WindowInput> list_windows(const Rule& rule) {
+  return rule.code->inputs ? std::span(rule.code->inputs->windows) : std::span<const WindowInput>();
 }
 
 }  // namespace
@@ -86,12 +91,15 @@ RuleIndex::Partition& RuleIndex::Group::edit_partition(const Key& values) {
   return partitions.edit_partition(get_hash_partition(Partition::hasher()(values)));
 }
 
-RuleIndex::Group& RuleIndex::find_or_add_group(RuleEvent event,
+RuleIndex::Group& RuleIndex::find_or_add_group(const Rule& rule,
                                                const std::vector<ColumnIndex>& columns) {
+  const bool has_inputs = rule.code->inputs != nullptr;
   const auto group = std::ranges::find_if(groups_, [&](const Group& candidate) {
-    return candidate.event == event && candidate.columns == columns;
+    return candidate.event == rule.event && candidate.columns == columns &&
+           candidate.has_inputs == has_inputs;
   });
-  return group != groups_.end() ? *group : groups_.emplace_back(Group{event, columns});
+  return group != groups_.end() ? *group
+                                : groups_.emplace_back(Group{rule.event, columns, has_inputs});
 }
 
 std::size_t RuleIndex::add_rule(const Rule& rule) {
@@ -101,9 +109,14 @@ std::size_t RuleIndex::add_rule(const Rule& rule) {
     ++action_counts_[action];
   }
   history_rule_count_ += rule.needs_every_sample ? 1 : 0;
+  input_rule_count_ += rule.code->inputs ? 1 : 0;
+  selective_rule_count_ += rule.code->inputs && is_selective(rule) ? 1 : 0;
+  for (const WindowInput& window : list_windows(rule)) {
+    ++window_counts_[window.length];
+  }
   std::size_t max_count = 0;
   for (const RuleKey& key : rule.code->keys) {
-    Group& group = find_or_add_group(rule.event, key.columns);
+    Group& group = find_or_add_group(rule, key.columns);
     CandidateList& list = key.columns.empty() ? group.unkeyed_candidates
                                               : group.edit_partition(key.values)[key.values];
     list.push_back({&rule, rule.code->quiet_range});
@@ -117,6 +130,13 @@ std::size_t RuleIndex::add_rule(const Rule& rule) {
 
 void RuleIndex::remove_rule(const Rule& rule) {
   history_rule_count_ -= rule.needs_every_sample ? 1 : 0;
+  input_rule_count_ -= rule.code->inputs ? 1 : 0;
+  selective_rule_count_ -= rule.code->inputs && is_selective(rule) ? 1 : 0;
+  for (const WindowInput& window : list_windows(rule)) {
+    if (--window_counts_[window.length] == 0) {
+      window_counts_.erase(window.length);
+    }
+  }
   if (--rule_counts_[get_schedule(rule)] == 0) {
     rule_counts_.erase(get_schedule(rule));
   }
@@ -133,7 +153,7 @@ void RuleIndex::remove_rule(const Rule& rule) {
     list.erase(std::ranges::find(list, &rule, &Candidate::rule));
   };
   for (const RuleKey& key : rule.code->keys) {
-    Group& group = find_or_add_group(rule.event, key.columns);
+    Group& group = find_or_add_group(rule, key.columns);
     if (key.columns.empty()) {
       erase_candidate(group.unkeyed_candidates);
       graph_.reset();
@@ -189,6 +209,19 @@ std::vector<const Rule*> RuleIndex::list_rules(RuleEvent event) const {
   return rules;
 }
 
+RuleIndex::RuleList RuleIndex::list_input_rules(RuleEvent event, const Datum* cells) const {
+  RuleList rules;
+  for (const Group& group : groups_) {
+    if (const CandidateList* list =
+            group.event == event && group.has_inputs ? group.find_list(cells) : nullptr) {
+      std::ranges::transform(*list, std::back_inserter(rules), &Candidate::rule);
+    }
+  }
+  std::ranges::sort(rules, {}, &Rule::id);
+  rules.erase(std::ranges::unique(rules).begin(), rules.end());
+  return rules;
+}
+
 std::vector<const Rule*> RuleIndex::list_unkeyed_rules(RuleEvent event) const {
   std::vector<const Rule*> rules;
   for (const Group& group : groups_) {
@@ -210,7 +243,8 @@ bool RuleIndex::has_keyed_rules(RuleEvent event, const Datum* cells) const {
 QuietRange RuleIndex::find_quiet_range(RuleEvent event, const Datum* cells) const {
   QuietRange range{.column = QuietRange::kAnyColumn};
   for (const Group& group : groups_) {
-    if (const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr) {
+    if (const CandidateList* list =
+            group.event == event && !group.has_inputs ? group.find_list(cells) : nullptr) {
       for (const Candidate& candidate : *list) {
         range.intersect_with(candidate.quiet_range);
       }
@@ -234,7 +268,8 @@ void RuleIndex::find_candidates(RuleEvent event, const Datum* cells,
                                 std::vector<const Rule*>& rules, bool has_old_row) const {
   const std::size_t first_index = rules.size();
   for (const Group& group : groups_) {
-    const CandidateList* list = group.event == event ? group.find_list(cells) : nullptr;
+    const CandidateList* list =
+        group.event == event && !group.has_inputs ? group.find_list(cells) : nullptr;
     if (list != nullptr && graph_ && group.can_have_graph()) {
       filter_by_graph(*list, cells, has_old_row, rules);
     } else if (list != nullptr) {

@@ -18,10 +18,16 @@ ColumnMask get_used_cells(const Rule& rule);
 /// The columns of `table` that such `cells` are from.
 ColumnMask select_row_columns(const Table& table, ColumnMask cells);
 
+/// For a rule with inputs: it has no window, or applies only to some sensors.
+inline bool is_selective(const Rule& rule) {
+  return !rule.has_windows || !rule.code->keys.front().columns.empty();
+}
+
 class RuleIndex {
  public:
   /// An event, and the repeat interval if it is kExpiry or kTimer.
   using Schedule = std::pair<RuleEvent, Duration>;
+  using RuleList = absl::InlinedVector<const Rule*, 4>;
   using Action = std::pair<std::string, Criticality>;
 
   /// Returns the largest number of rules that now share one of the rule's keys.
@@ -30,17 +36,21 @@ class RuleIndex {
   /// Speeds up find_candidates() until the next change. `column_count` is that of the table.
   void build_graph(std::size_t column_count);
 
-  /// Appends each candidate for `event` once, in id order. Takes one hash lookup for each distinct
-  /// set of fixed columns. `has_old_row`: the `cells` of a sample are followed by those of OLD.
+  /// Appends each candidate for `event` without inputs once, in id order. Takes one hash lookup for
+  /// each distinct set of fixed columns. `has_old_row`: the `cells` of a sample are followed by
+  /// those of OLD.
   void find_candidates(RuleEvent event, const Datum* cells, std::vector<const Rule*>& rules,
                        bool has_old_row = false) const;
+  /// The rules with RuleCode::inputs that apply to the primary key of `cells`, in id order.
+  [[nodiscard]] RuleList list_input_rules(RuleEvent event, const Datum* cells) const;
   /// The rules whose conditions fix no key value, in id order.
   [[nodiscard]] std::vector<const Rule*> list_unkeyed_rules(RuleEvent event) const;
   /// Whether another rule fixes key values of `cells`; with null `cells`, whether one may exist.
   [[nodiscard]] bool has_keyed_rules(RuleEvent event, const Datum* cells) const;
   /// In id order.
   [[nodiscard]] std::vector<const Rule*> list_rules(RuleEvent event) const;
-  /// Returns a range in which no rule matches any row with the primary key of `cells`.
+  /// Returns a range in which no rule without inputs matches any row with the primary key of
+  /// `cells`.
   [[nodiscard]] QuietRange find_quiet_range(RuleEvent event, const Datum* cells) const;
 
   /// Every count is positive.
@@ -56,6 +66,13 @@ class RuleIndex {
   [[nodiscard]] ColumnMask get_used_cells(RuleEvent event) const;
   /// Whether any rule has Rule::needs_every_sample.
   [[nodiscard]] bool needs_sample_history() const { return history_rule_count_ > 0; }
+  [[nodiscard]] bool has_input_rules() const { return input_rule_count_ > 0; }
+  /// Whether a rule with inputs can apply to only some samples before their windows are known.
+  [[nodiscard]] bool has_selective_input_rules() const { return selective_rule_count_ > 0; }
+  /// 0 if no rule has a window.
+  [[nodiscard]] Duration get_max_window_length() const {
+    return window_counts_.empty() ? Duration() : window_counts_.rbegin()->first;
+  }
   [[nodiscard]] std::size_t count_copied_entries() const;
 
  private:
@@ -70,6 +87,8 @@ class RuleIndex {
   struct Group {
     RuleEvent event = RuleEvent::kReading;
     std::vector<ColumnIndex> columns;
+    /// Each of its rules has its own row, which its quiet range refers to.
+    bool has_inputs = false;
     SharedPartitions<Partition> partitions;
     /// Used instead of `partitions` if `columns` is empty.
     CandidateList unkeyed_candidates;
@@ -78,20 +97,24 @@ class RuleIndex {
     Partition& edit_partition(const Key& values);
     /// Its rules apply to every sample.
     [[nodiscard]] bool can_have_graph() const {
-      return event == RuleEvent::kReading && columns.empty();
+      return event == RuleEvent::kReading && columns.empty() && !has_inputs;
     }
   };
 
   /// `candidates` are those of `graph_`.
   void filter_by_graph(const CandidateList& candidates, const Datum* cells, bool has_old_row,
                        std::vector<const Rule*>& rules) const;
-  Group& find_or_add_group(RuleEvent event, const std::vector<ColumnIndex>& columns);
+  Group& find_or_add_group(const Rule& rule, const std::vector<ColumnIndex>& columns);
 
   std::vector<Group> groups_;
   absl::btree_map<Schedule, std::size_t> rule_counts_;
   absl::btree_map<Action, std::size_t> action_counts_;
   absl::btree_map<std::pair<RuleEvent, ColumnMask>, std::size_t> cell_use_counts_;
+  /// By length.
+  absl::btree_map<Duration, std::size_t> window_counts_;
   std::size_t history_rule_count_ = 0;
+  std::size_t input_rule_count_ = 0;
+  std::size_t selective_rule_count_ = 0;
   /// Null, or of the candidates of the group that can have one.
   std::shared_ptr<const ConditionGraph> graph_;
 };

@@ -8,6 +8,7 @@
 #include "program/row_store.h"
 #include "program/rule_arming.h"
 #include "program/rule_index.h"
+#include "program/rule_inputs.h"
 
 namespace firmdb::program {
 namespace {
@@ -237,32 +238,30 @@ const Datum* to_cells(Execution& execution, const Row& row) {
   return cells;
 }
 
-enum class Match : std::uint8_t { kFalse, kTrue, kError };
-
-Match evaluate_condition(const Rule& rule, const Datum* cells) {
-  Execution execution;
-  const bool is_true = evaluate_filter(execution, rule.code->condition, cells).is_boolean(true);
-  if (execution.error) {
-    return Match::kError;
+/// Evaluates what decides whether a sample fires `rule`, and sets the error of any part.
+Datum evaluate_firing_condition(Execution& execution, const Rule& rule, const Datum* cells) {
+  const RuleCode& code = *rule.code;
+  Datum value = code.inputs ? evaluate_with_windows(execution, code.condition, cells)
+                            : evaluate_filter(execution, code.condition, cells);
+  if (code.pickup_delay != nullptr && value.is_boolean(true)) {
+    const Datum delay = evaluate_exactly(execution, *code.pickup_delay, cells);
+    if (delay.is_unknown()) {
+      value = delay;
+    } else if (delay.is_null() || delay.integer < 0) {
+      execution.set_error(Reason::kDataError, "trigger_transaction: pickup_delay is {}",
+                          delay.is_null() ? "NULL" : "negative");
+    }
   }
-  return is_true ? Match::kTrue : Match::kFalse;
-}
-
-bool is_reset_due(const Rule& rule, const Datum* cells) {
-  Execution execution;
-  return evaluate_filter(execution, rule.code->reset_condition, cells).is_boolean(true);
-}
-
-template <typename Predicate>
-void find_rules(const Table& table, RuleEvent event, const Datum* cells, bool has_old_row,
-                std::vector<const Rule*>& rules, Predicate is_included) {
-  if (table.rule_index == nullptr) {
-    return;
+  if (!code.inputs || execution.error) {
+    return value;
   }
-  const std::size_t first_index = rules.size();
-  table.rule_index->find_candidates(event, cells, rules, has_old_row);
-  rules.erase(std::remove_if(rules.begin() + first_index, rules.end(), std::not_fn(is_included)),
-              rules.end());
+  if (value.is_unknown()) {
+    report_window_fault(execution, *code.inputs, cells);
+  } else if (!value.is_boolean(true) && !code.inputs->lookups.empty()) {
+    // A missing setting must not keep an episode open without a report.
+    evaluate_with_windows(execution, code.reset_condition, cells);
+  }
+  return value;
 }
 
 }  // namespace
@@ -283,7 +282,7 @@ void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum
   }
 }
 
-// A rule has no subquery, so it needs only `row`.
+// A rule on a durable table has no subquery, so it needs only `row`.
 void fire_separate_rule(Execution& writer, const Rule& rule, const Expression* condition,
                         const Datum* row) {
   if (writer.store->has_pending_reads() ||
@@ -352,28 +351,49 @@ void find_matching_rules(const Table& table, RuleEvent event, const Row& row,
   rules.insert(rules.end(), failed_rules.begin(), failed_rules.end());
 }
 
+Match evaluate_condition(const Rule& rule, const Datum* cells) {
+  Execution execution;
+  const Datum value = evaluate_firing_condition(execution, rule, cells);
+  if (execution.error || value.is_unknown()) {
+    return execution.error ? Match::kError : Match::kUnknown;
+  }
+  return value.is_boolean(true) ? Match::kTrue : Match::kFalse;
+}
+
+void append_if_affected(const Rule& rule, const Datum* cells, std::vector<const Rule*>& rules) {
+  const Match match = rule.uses_previous_sample || rule.has_windows
+                          ? Match::kTrue
+                          : evaluate_condition(rule, cells);
+  if (match != Match::kFalse || (rule.needs_every_sample && !is_reset_due(rule, cells))) {
+    rules.insert(rules.end(), match == Match::kError ? 2 : 1, &rule);
+  }
+}
+
 void find_affected_rules(const Table& table, const Datum* cells, std::vector<const Rule*>& rules) {
-  std::vector<const Rule*> failed_rules;
-  find_rules(table, RuleEvent::kReading, cells, false, rules, [&](const Rule* rule) {
-    const Match match =
-        rule->uses_previous_sample ? Match::kTrue : evaluate_condition(*rule, cells);
-    if (match == Match::kError) {
-      failed_rules.push_back(rule);
-    }
-    return match != Match::kFalse || (rule->needs_every_sample && !is_reset_due(*rule, cells));
-  });
-  rules.insert(rules.end(), failed_rules.begin(), failed_rules.end());
+  const std::size_t first_index = rules.size();
+  table.rule_index->find_candidates(RuleEvent::kReading, cells, rules);
+  const std::size_t end_index = rules.size();
+  for (std::size_t index = first_index; index < end_index; ++index) {
+    append_if_affected(*rules[index], cells, rules);
+  }
+  rules.erase(rules.begin() + first_index, rules.begin() + end_index);
 }
 
 void evaluate_conditions(const Table& table, RuleEvent event, const Datum* cells,
                          std::vector<const Rule*>& rules, std::vector<const Rule*>& failed_rules) {
-  find_rules(table, event, cells, true, rules, [&](const Rule* rule) {
+  if (table.rule_index == nullptr) {
+    return;
+  }
+  const std::size_t first_index = rules.size();
+  table.rule_index->find_candidates(event, cells, rules, true);
+  const auto is_unmatched = [&](const Rule* rule) {
     const Match match = evaluate_condition(*rule, cells);
     if (match == Match::kError) {
       failed_rules.push_back(rule);
     }
-    return match == Match::kTrue;
-  });
+    return match != Match::kTrue;
+  };
+  rules.erase(std::remove_if(rules.begin() + first_index, rules.end(), is_unmatched), rules.end());
 }
 
 std::optional<Criticality> evaluate_rule_criticality(const Rule& rule, const Datum* cells) {
@@ -390,18 +410,22 @@ bool has_remote_action(const Rule& rule, const Datum* cells, SiteId own_site) {
   return site.kind == DatumKind::kInteger && site.integer != own_site;
 }
 
-bool is_reset_due(const Rule& rule, const Row& row) {
+bool is_reset_due(const Rule& rule, const Datum* cells) {
   Execution execution;
-  return is_reset_due(rule, to_cells(execution, row));
+  return evaluate_with_windows(execution, rule.code->reset_condition, cells).is_boolean(true);
 }
 
-std::optional<Error> evaluate_hold_off(const Rule& rule, const Row& row, SiteId site_count,
+Duration evaluate_pickup_delay(const Rule& rule, const Datum* cells) {
+  Execution execution;
+  return Duration(evaluate_optional(execution, rule.code->pickup_delay, cells).integer);
+}
+
+std::optional<Error> evaluate_hold_off(const Rule& rule, const Datum* cells, SiteId site_count,
                                        HoldOff& hold_off) {
   Execution execution;
-  const Datum* const cells = to_cells(execution, row);
   const auto evaluate_option = [&](const Expression* expression, std::string_view name) {
     const Datum value = evaluate_optional(execution, expression, cells);
-    if (expression != nullptr && value.is_null()) {
+    if (expression != nullptr && (value.is_null() || value.is_unknown())) {
       execution.set_error(Reason::kDataError, "trigger_transaction: {} is NULL", name);
     }
     return value;
@@ -421,12 +445,11 @@ std::optional<Error> evaluate_hold_off(const Rule& rule, const Row& row, SiteId 
   return std::move(execution.error);
 }
 
-std::optional<Error> evaluate_rule_action(const Rule& rule, const Row& row, SiteId site_count,
+std::optional<Error> evaluate_rule_action(const Rule& rule, const Datum* cells, SiteId site_count,
                                           Trigger& trigger) {
   Execution execution;
-  const Datum* const cells = to_cells(execution, row);
-  // Reports the error of a condition that find_matching_rules() could not evaluate.
-  evaluate_filter(execution, rule.code->condition, cells);
+  // Sets the error of Match::kError.
+  evaluate_firing_condition(execution, rule, cells);
   return evaluate_action(execution, rule, cells, site_count, trigger);
 }
 

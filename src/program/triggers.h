@@ -20,13 +20,38 @@ void fire_separate_rule(Execution& writer, const Rule& rule, const Expression* c
 /// Fires the rules of `table` for one written row; RuleCode describes `row`.
 void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, const Datum* row);
 
-/// Appends the kReading rules that the sample `cells` may fire, or whose episode it may keep open.
-/// Without its predecessor, that includes every candidate with OLD. A rule whose condition fails
-/// is appended twice, so that the list differs from that of a sample which satisfies it.
+/// kUnknown: it depends on a window that is not full yet.
+enum class Match : std::uint8_t { kFalse, kUnknown, kTrue, kError };
+
+/// In the following functions, `cells` is the row of `rule`. The result is also kError if the
+/// condition holds and the `pickup_delay` cannot be evaluated, or if a window has a fault.
+Match evaluate_condition(const Rule& rule, const Datum* cells);
+
+/// Whether the `reset_when` of `rule` holds. One that cannot be evaluated does not.
+bool is_reset_due(const Rule& rule, const Datum* cells);
+
+/// Requires Match::kTrue. Returns 0 if `rule` lacks the option.
+Duration evaluate_pickup_delay(const Rule& rule, const Datum* cells);
+
+/// Replaces the fields of `hold_off` by the `hold_off_group` and `hold_off_site` that `rule` has.
+std::optional<Error> evaluate_hold_off(const Rule& rule, const Datum* cells, SiteId site_count,
+                                       HoldOff& hold_off);
+
+/// Requires Match::kTrue or Match::kError. After an error, `trigger` describes the firing to record
+/// as aborted, and its contingency.
+std::optional<Error> evaluate_rule_action(const Rule& rule, const Datum* cells, SiteId site_count,
+                                          Trigger& trigger);
+
+/// Appends the kReading `rule` if a sample may fire it, or keep its episode open. Without the
+/// sample's predecessors, that holds for every rule with OLD or a window. A rule whose condition
+/// fails is appended twice, so that the list differs from that of a sample which satisfies it.
+void append_if_affected(const Rule& rule, const Datum* cells, std::vector<const Rule*>& rules);
+
+/// append_if_affected() for the rules of `table` that have no inputs.
 void find_affected_rules(const Table& table, const Datum* cells, std::vector<const Rule*>& rules);
 
-/// Appends the rules whose condition holds for `cells` to `rules`, and those whose condition cannot
-/// be evaluated to `failed_rules`.
+/// Of the rules without inputs, appends those whose condition holds for `cells` to `rules`, and
+/// those whose condition cannot be evaluated to `failed_rules`.
 void evaluate_conditions(const Table& table, RuleEvent event, const Datum* cells,
                          std::vector<const Rule*>& rules, std::vector<const Rule*>& failed_rules);
 

@@ -55,6 +55,8 @@ constexpr Function kFunctions[] = {
     {"asinh", [](double x) { return std::asinh(x); }},
     {"acosh", [](double x) { return std::acosh(x); }},
     {"atanh", [](double x) { return std::atanh(x); }},
+    {"exp", [](double x) { return std::exp(x); }, true},
+    {"ln", [](double x) { return x != 0 ? std::log(x) : std::nan(""); }},
     {"degrees", [](double x) { return x / static_cast<double>(kRadiansPerDegree); }, true},
     {"radians", [](double x) { return x * static_cast<double>(kRadiansPerDegree); }, true},
 };
@@ -82,7 +84,8 @@ Datum apply_trigonometry(Execution& execution, Operation operation, Datum left, 
     return execution.set_error(Reason::kDataError, "input {} is out of range for {}()", left.real,
                                function.name);
   }
-  if (function.checks_range && (std::isinf(result) || result == 0) && result != left.real) {
+  if (function.checks_range && (std::isinf(result) || result == 0) && std::isfinite(left.real) &&
+      left.real != 0) {
     return set_range_error(execution, Type::kDouble);
   }
   return make_double(result);

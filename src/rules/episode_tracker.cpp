@@ -87,9 +87,9 @@ bool needs_sample_history(const RowEvent& event) {
          event.table.rule_index->needs_sample_history();
 }
 
-/// Whether `episode` outlasts a sample that does not satisfy its rule's condition.
-bool awaits_reset(const state::Episode& episode, const RowEvent& event,
-                  const program::RuleIdSet& disarmed_rules) {
+}  // namespace
+
+bool EpisodeTracker::awaits_reset(const state::Episode& episode, const RowEvent& event) const {
   if (episode.restored_at != WallTime() && episode.rule >= event.catalog.source.next_id) {
     // A restore creates its rule next.
     return true;
@@ -98,16 +98,22 @@ bool awaits_reset(const state::Episode& episode, const RowEvent& event,
     // It has the time of the last firing, so that the rule fires once in each period.
     return event.catalog.rules->find_rule(episode.rule) != nullptr;
   }
-  if (episode.is_pending() || disarmed_rules.contains(episode.rule) ||
-      !needs_sample_history(event)) {
+  if (episode.is_pending() || context_.state.arming.get_disarmed_rules().contains(episode.rule) ||
+      (!needs_sample_history(event) && input_rows_.empty())) {
     return false;
   }
   const Rule* rule = event.catalog.rules->find_rule(episode.rule);
-  return rule != nullptr && rule->is_enabled && rule->table == event.table.id &&
-         !program::is_reset_due(*rule, event.row);
+  if (rule == nullptr || !rule->is_enabled || rule->table != event.table.id) {
+    return false;
+  }
+  if (!rule->code->inputs) {
+    return !program::is_reset_due(*rule, cells_.data());
+  }
+  // An unknown window or a missing setting does not show that the condition has ended.
+  const InputRow* const row = find_input_row(*rule);
+  return row != nullptr &&
+         (row->match != program::Match::kFalse || !program::is_reset_due(*rule, row->cells.data()));
 }
-
-}  // namespace
 
 bool EpisodeTracker::is_probe_due(const Rule& rule, const state::Episode& episode,
                                   const RowEvent& event) const {
@@ -163,6 +169,7 @@ void EpisodeTracker::end_episodes(ByteView key, WallTime time) {
 
 void EpisodeTracker::on_sensor_retired(ByteView key) {
   failed_conditions_.erase(absl::string_view(key.data(), key.size()));
+  inputs_.on_sensor_retired(key);
   queue_review(key);
 }
 
@@ -189,7 +196,7 @@ bool EpisodeTracker::handle_event(const RowEvent& event, bool may_have_episodes)
 Criticality EpisodeTracker::find_matched_criticality() const {
   Criticality criticality = 0;
   for (const Rule* rule : matching_rules_) {
-    criticality = std::max(criticality, evaluate_criticality(*rule, cells_.data()));
+    criticality = std::max(criticality, evaluate_criticality(*rule, get_cells(*rule)));
   }
   return criticality;
 }
@@ -201,12 +208,37 @@ bool EpisodeTracker::has_failure(ByteView key) {
          });
 }
 
+const EpisodeTracker::InputRow* EpisodeTracker::find_input_row(const Rule& rule) const {
+  const auto row = std::ranges::find(input_rows_, &rule, &InputRow::rule);
+  return row != input_rows_.end() ? &*row : nullptr;
+}
+
+void EpisodeTracker::match_input_rules(const RowEvent& event,
+                                       std::vector<const Rule*>& failed_rules) {
+  const state::Sensor* const sensor =
+      context_.state.rows.sensors.find_sensor(event.key, state::hash_key(event.key));
+  inputs_.release_settings();
+  for (const Rule* rule : event.table.rule_index->list_input_rules(event.kind, cells_.data())) {
+    InputRow& row = input_rows_.emplace_back(InputRow{rule});
+    inputs_.fill_cells(event.catalog, event.table, *rule, cells_, sensor, row.cells);
+    row.match = evaluate_condition(*rule, row.cells.data());
+    if (row.match > program::Match::kUnknown) {
+      (row.match == program::Match::kTrue ? matching_rules_ : failed_rules).push_back(rule);
+    }
+  }
+  std::ranges::sort(matching_rules_, {}, &Rule::id);
+}
+
 std::vector<const Rule*> EpisodeTracker::match_rules(const RowEvent& event) {
   matching_rules_.clear();
   cells_.resize(event.row.size());
   std::ranges::transform(event.row, cells_.begin(), program::to_datum);
   std::vector<const Rule*> failed_rules;
   evaluate_conditions(event.table, event.kind, cells_.data(), matching_rules_, failed_rules);
+  input_rows_.clear();
+  if (event.table.rule_index != nullptr && event.table.rule_index->has_input_rules()) {
+    match_input_rules(event, failed_rules);
+  }
   context_.node.work_count += (matching_rules_.size() + failed_rules.size()) / kMatchesPerWorkUnit;
   remove_rules(context_.state.arming.get_disarmed_rules(), matching_rules_);
   remove_rules(context_.state.arming.get_disarmed_rules(), failed_rules);
@@ -224,7 +256,7 @@ void EpisodeTracker::report_condition_errors(const RowEvent& event,
   const std::vector<program::RuleId> reported = std::exchange(failed, {});
   for (const Rule* rule : rules) {
     const bool is_reported = std::ranges::count(reported, rule->id) > 0;
-    if (!is_reported && limiter_.try_skip_firing(*rule, event.table, cells_.data(), event.key,
+    if (!is_reported && limiter_.try_skip_firing(*rule, event.table, get_cells(*rule), event.key,
                                                  FiringLimiter::Work::kFiring)) {
       continue;
     }
@@ -242,7 +274,7 @@ void EpisodeTracker::report_skipped_firings(const RowEvent& event) {
        limiter_.get_skipped_firings().take_groups(event.catalog.source.version, event.key)) {
     const Rule& rule = *group.first_rule;
     program::Trigger trigger = limiter_.get_skipped_firings().make_trigger(
-        group, event.row, context_.node.get_site_count());
+        group, get_cells(rule), context_.node.get_site_count());
     txn::FiringOrigin origin = make_origin(rule, event, trigger);
     // It cannot run, even if a failover separates it from its outcome.
     origin.lineage.descendant_budget = -1;
@@ -318,7 +350,7 @@ bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
     if (std::ranges::count(matching_rules_, episode.rule, &Rule::id) > 0) {
       continue;
     }
-    if (awaits_reset(episode, event, context_.state.arming.get_disarmed_rules())) {
+    if (awaits_reset(episode, event)) {
       is_any_open = true;
     } else {
       ended_rules.push_back(episode.rule);
@@ -349,15 +381,16 @@ void EpisodeTracker::end_inactive_episodes(const RowEvent& event) {
 }
 
 bool EpisodeTracker::is_pickup_running(ByteView key, const Rule& rule, WallTime sampled_at) {
-  const state::Episode* episode =
-      rule.pickup_delay > Duration() ? view_.find_episode(key, rule.id) : nullptr;
+  const program::Expression* const delay = rule.code->pickup_delay;
+  const state::Episode* episode = delay != nullptr ? view_.find_episode(key, rule.id) : nullptr;
   return episode != nullptr && episode->is_pending() &&
-         sampled_at - episode->started_at < rule.pickup_delay;
+         sampled_at - episode->started_at < Duration(delay->constant.integer);
 }
 
 bool EpisodeTracker::advance_pickup(const Rule& rule, const state::Episode* episode,
                                     const RowEvent& event) {
-  if (rule.pickup_delay == Duration()) {
+  const Duration delay = evaluate_pickup_delay(rule, get_cells(rule));
+  if (delay == Duration()) {
     return true;
   }
   const std::uint32_t definition_hash = hash_definition(rule);
@@ -368,7 +401,7 @@ bool EpisodeTracker::advance_pickup(const Rule& rule, const state::Episode* epis
     context_.log.append_record(state::PickupRecord{event.key, rule.id, definition_hash});
     return false;
   }
-  return event.time - episode->started_at >= rule.pickup_delay;
+  return event.time - episode->started_at >= delay;
 }
 
 void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
@@ -380,7 +413,7 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     episode = nullptr;
   }
   if (episode == nullptr &&
-      limiter_.try_skip_episode(rule, cells_.data(), view_.count_unapplied_records())) {
+      limiter_.try_skip_episode(rule, get_cells(rule), view_.count_unapplied_records())) {
     return;
   }
   if (episode == nullptr || episode->is_pending()) {
@@ -412,7 +445,7 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
                                                         const state::Episode& episode,
                                                         const RowEvent& event) {
   SensorFiring root;
-  if (limiter_.try_skip_firing(rule, event.table, cells_.data(), event.key,
+  if (limiter_.try_skip_firing(rule, event.table, get_cells(rule), event.key,
                                FiringLimiter::Work::kProbe) ||
       make_root(rule, event, &episode, RootKind::kProbe, root)) {
     return std::nullopt;
@@ -435,7 +468,7 @@ void EpisodeTracker::skip_sample(const Rule& rule, const state::Episode& episode
     }
   }
   program::Trigger trigger;
-  if (!evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger) &&
+  if (!evaluate_rule_action(rule, get_cells(rule), context_.node.get_site_count(), trigger) &&
       trigger.criticality) {
     order_.raise_families(event.key, rule.id, *trigger.criticality);
   }
@@ -475,7 +508,7 @@ std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent&
   ++context_.node.work_count;
   program::Trigger trigger;
   std::optional<Error> error =
-      evaluate_rule_action(rule, event.row, context_.node.get_site_count(), trigger);
+      evaluate_rule_action(rule, get_cells(rule), context_.node.get_site_count(), trigger);
   txn::FiringOrigin origin = make_origin(rule, event, trigger);
   origin.lineage.set_options({.is_shadow = std::exchange(trigger.is_shadow, false)});
   if (episode != nullptr && trigger.contingency) {
@@ -515,7 +548,7 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
                             fmt::format("{} since {}", name, program::format_timestamp(started_at)),
                             origin.event_time + rule.hold_off};
   std::optional<Error> error =
-      evaluate_hold_off(rule, event.row, context_.node.get_site_count(), hold_off);
+      evaluate_hold_off(rule, get_cells(rule), context_.node.get_site_count(), hold_off);
   if (!error) {
     origin.lineage.set_options({rule.is_shadow, std::move(hold_off)});
   }
@@ -524,9 +557,9 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind != FiringKind::kFirst;
-  if (limiter_.try_skip_firing(rule, event.table, cells_.data(), event.key,
+  if (limiter_.try_skip_firing(rule, event.table, get_cells(rule), event.key,
                                FiringLimiter::Work::kFiring) ||
-      limiter_.try_skip_keys(rule, cells_.data())) {
+      limiter_.try_skip_keys(rule, get_cells(rule))) {
     return;
   }
   const site::LogWriter::AtomicGroup group(context_.log);
@@ -780,6 +813,7 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
   reporter_.poll(catalog, work_limit);
   const bool is_sweeping = end_abandoned_episodes(catalog);
   escalator_.poll();
+  inputs_.poll(catalog);
   for (const ProbedSample& sample : prober_.poll()) {
     apply_probe(catalog, sample);
   }

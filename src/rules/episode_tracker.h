@@ -1,12 +1,14 @@
 // Fires the rules whose condition holds for a row, as their episodes and repeat policies allow.
 #pragma once
 
+#include "program/triggers.h"
 #include "rules/child_escalator.h"
 #include "rules/episode_prober.h"
 #include "rules/episode_view.h"
 #include "rules/failure_reporter.h"
 #include "rules/firing_limiter.h"
 #include "rules/firing_order.h"
+#include "rules/input_evaluator.h"
 
 namespace firmdb::rules {
 
@@ -55,16 +57,34 @@ class EpisodeTracker {
   /// wrote nothing. Returns when to call it again.
   MonotonicTime poll(const program::Catalog& catalog);
   FiringLimiter& get_limiter() { return limiter_; }
-  /// Whether the pickup delay of `rule` runs for the sensor `key`, and ends after `sampled_at`.
+  InputEvaluator& get_inputs() { return inputs_; }
+  /// Whether the pickup delay of `rule` runs for the sensor `key`, and ends after `sampled_at`. A
+  /// computed one counts as ended.
   bool is_pickup_running(ByteView key, const program::Rule& rule, WallTime sampled_at);
 
  private:
+  /// The row of a rule with inputs at the present event.
+  struct InputRow {
+    const program::Rule* rule = nullptr;
+    std::vector<program::Datum> cells;
+    program::Match match = program::Match::kFalse;
+  };
+
+  /// Returns nullptr unless `rule` has inputs, and applies to the sensor of the present event.
+  [[nodiscard]] const InputRow* find_input_row(const program::Rule& rule) const;
+  /// The row of a `rule` that the present event has matched or failed.
+  [[nodiscard]] const program::Datum* get_cells(const program::Rule& rule) const {
+    return rule.code->inputs ? find_input_row(rule)->cells.data() : cells_.data();
+  }
+  /// Whether `episode` outlasts an event that does not satisfy its rule's condition.
+  [[nodiscard]] bool awaits_reset(const state::Episode& episode, const RowEvent& event) const;
+  void match_input_rules(const RowEvent& event, std::vector<const program::Rule*>& failed_rules);
   [[nodiscard]] bool is_probe_due(const program::Rule& rule, const state::Episode& episode,
                                   const RowEvent& event) const;
   [[nodiscard]] bool is_repeat_due(const program::Rule& rule, const state::Episode& episode,
                                    const RowEvent& event) const;
-  /// Fills `cells_` and `matching_rules_`, and returns the rules whose condition cannot be
-  /// evaluated.
+  /// Fills `cells_`, `input_rows_` and `matching_rules_`, and returns the rules whose condition
+  /// cannot be evaluated.
   std::vector<const program::Rule*> match_rules(const RowEvent& event);
   /// Records an aborted firing for each of `rules` that did not fail at the row's previous event.
   void report_condition_errors(const RowEvent& event, std::span<const program::Rule* const> rules);
@@ -129,8 +149,10 @@ class EpisodeTracker {
   FiringLimiter limiter_{context_, coordinator_.get_admission()};
   ChildEscalator escalator_{coordinator_, order_};
   FailureReporter reporter_{context_, firings_};
+  InputEvaluator inputs_{context_};
   /// The row of the present event.
   std::vector<program::Datum> cells_;
+  std::vector<InputRow> input_rows_;
   std::vector<const program::Rule*> matching_rules_;
   /// For each row: the rules whose condition failed at its latest event in this term.
   absl::flat_hash_map<program::Key, std::vector<program::RuleId>> failed_conditions_;

@@ -7,6 +7,7 @@
 #include "program/history_rows.h"
 #include "program/missing_data.h"
 #include "program/rule_index.h"
+#include "program/table_ranks.h"
 #include "rules/sample_history.h"
 
 namespace firmdb::rules {
@@ -21,6 +22,8 @@ constexpr std::size_t kMaxIngestBacklogBytes = std::size_t{12} << 20U;
 constexpr std::size_t kMaxLowerRankBytes = std::size_t{1} << 20U;
 /// Decoding and storing this many bytes takes as long as a typical task.
 constexpr std::size_t kBytesPerWorkUnit = 128;
+/// Storing this many bytes takes as long as a window takes for one sample, or a setting's lookup.
+constexpr std::size_t kBytesPerInput = 4;
 /// A stored sample whose time column is further in the future has been overtaken by a step of its
 /// sensor's clock, and a sample with an earlier time can replace it.
 constexpr Duration kMaxSampleLead = std::chrono::milliseconds(250);
@@ -296,9 +299,9 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
        !backlogs_.has_backlog(catalog.get_rank(table.id)));
   if (has_precedence && stored_bytes_in_poll_ < poll_bytes_) {
     store_reading(catalog, table, reading, sensor, !reading.matching_rules.empty());
-  } else if (backlogs_.open_backlog(table.id, catalog.get_rank(table.id))
-                 .add_reading(reading, catalog, rank_reading(catalog, reading),
-                              context_.node.now.monotonic)) {
+  } else if (const ReadingBacklog::Rank rank = rank_reading(catalog, table, reading);
+             backlogs_.open_backlog(table.id, catalog.get_rank(table.id))
+                 .add_reading(reading, catalog, rank, context_.node.now.monotonic)) {
     context_.node.metrics.increment(Counter::kReadingsCollapsed);
   }
 }
@@ -322,25 +325,70 @@ void ReadingIngest::match_rules(const program::Catalog& catalog, const program::
   decoder_.match_rules(table, reading);
 }
 
+ReadingIngest::RuleMatches ReadingIngest::complete_matches(const program::Catalog& catalog,
+                                                           const program::Table& table,
+                                                           program::Reading& reading) {
+  RuleMatches matches;
+  const std::span cells(decoder_.get_cells(reading), table.columns.size());
+  InputEvaluator& inputs = episodes_.get_inputs();
+  if (!reading.matching_rules.empty()) {
+    for (const program::Rule* rule : decoder_.get_matching_rules()) {
+      // Its criticality may use OLD, which is not known yet.
+      if (rule->uses_previous_sample) {
+        inputs.fill_cells(catalog, table, *rule, cells, nullptr, rule_cells_);
+      }
+      matches.emplace_back(
+          evaluate_criticality(*rule,
+                               rule->uses_previous_sample ? rule_cells_.data() : cells.data()),
+          rule);
+    }
+  }
+  if (table.rule_index == nullptr || !table.rule_index->has_selective_input_rules() ||
+      reading.is_missing) {
+    return matches;
+  }
+  inputs.release_settings();
+  for (const program::Rule* rule :
+       table.rule_index->list_input_rules(program::RuleEvent::kReading, cells.data())) {
+    // Any other rule would give all samples of the table the same rank.
+    if (!is_selective(*rule)) {
+      continue;
+    }
+    inputs.fill_cells(catalog, table, *rule, cells, nullptr, rule_cells_);
+    std::vector<const program::Rule*> affected_rules;
+    append_if_affected(*rule, rule_cells_.data(), affected_rules);
+    for (const program::Rule* affected : affected_rules) {
+      reading.matching_rules.push_back(affected->id);
+      ++reading.input_rule_count;
+      matches.emplace_back(
+          evaluate_rule_criticality(*rule, rule_cells_.data())
+              .value_or(get_max_criticality(rule->code->action, kDefaultRuleCriticality)),
+          rule);
+    }
+  }
+  reading.skips_inputs =
+      reading.input_rule_count == 0 && table.rule_index->get_max_window_length() == Duration();
+  return matches;
+}
+
 ReadingBacklog::Rank ReadingIngest::rank_reading(const program::Catalog& catalog,
-                                                 const program::Reading& reading) const {
+                                                 const program::Table& table,
+                                                 program::Reading& reading) {
   ReadingBacklog::Rank rank;
-  if (reading.matching_rules.empty()) {
+  const RuleMatches matches = complete_matches(catalog, table, reading);
+  if (matches.empty()) {
     return rank;
   }
-  absl::InlinedVector<std::pair<Criticality, program::RuleId>, 32> matches;
   Criticality min_criticality = kMaxCriticality;
-  for (const program::Rule* rule : decoder_.get_matching_rules()) {
-    const Criticality criticality = evaluate_criticality(*rule, decoder_.get_cells(reading));
-    matches.emplace_back(criticality, rule->id);
+  for (const auto& [criticality, rule] : matches) {
     min_criticality = std::min(min_criticality, criticality);
     rank.criticality = std::max(rank.criticality.value_or(0), criticality);
     rank.needs_every_sample = rank.needs_every_sample || rule->needs_every_sample;
   }
   absl::InlinedVector<program::RuleId, 32> top_rules;
-  for (const auto& [criticality, id] : matches) {
+  for (const auto& [criticality, rule] : matches) {
     if (criticality > min_criticality || criticality == rank.criticality) {
-      top_rules.push_back(id);
+      top_rules.push_back(rule->id);
     }
   }
   rank.arming_sequence = context_.state.arming.get_last_sequence();
@@ -370,12 +418,13 @@ void ReadingIngest::store_entry(const program::Catalog& catalog, ReadingBacklog:
     return;
   }
   const bool is_outdated = queued.catalog_version != catalog.source.version;
+  queued.reading.skips_inputs = reading.skips_inputs && !is_outdated;
   const ReadingBacklog::Rank& rank = queued.rank;
   const bool is_ranked = !is_outdated && rank.criticality &&
                          rank.arming_sequence == context_.state.arming.get_last_sequence();
   FiringLimiter& limiter = episodes_.get_limiter();
   store_reading(catalog, *table, reading, sensors_.find_sensor(reading.key, queued.key_hash),
-                !reading.matching_rules.empty() || is_outdated,
+                reading.matching_rules.size() > reading.input_rule_count || is_outdated,
                 is_ranked && !rank.needs_every_sample && limiter.is_skipping(*rank.criticality) &&
                     limiter.get_skipped_firings().has_skipped(reading.key, rank.match_hash));
   if (is_ranked) {
@@ -476,6 +525,15 @@ void ReadingIngest::store_reading(const program::Catalog& catalog, const program
   const std::optional<WallTime> last_data_time =
       may_have_episodes ? find_last_data_time(table, previous, context_.node.steps) : std::nullopt;
   const state::Sensor& stored = store_sample(sensor, {key, reading.row, version, expires_at});
+  if (table.rule_index != nullptr && table.rule_index->has_input_rules() && !reading.skips_inputs) {
+    InputEvaluator& inputs = episodes_.get_inputs();
+    if (inputs.add_sample(catalog, table, stored, previous.timestamp)) {
+      may_match = true;
+      // The rank of a sample does not show what its windows have found.
+      is_continuation = is_continuation && table.rule_index->get_max_window_length() == Duration();
+    }
+    stored_bytes_in_poll_ += kBytesPerInput * inputs.take_sample_count();
+  }
   // A silence of the sensor can end an episode.
   if ((may_match || may_have_episodes) &&
       !(is_continuation && last_data_time > reading.sampled_at - table.valid_for)) {

@@ -56,6 +56,8 @@ class ReadingIngest {
     WallTime sampled_at;
   };
 
+  using RuleMatches = absl::InlinedVector<std::pair<Criticality, const program::Rule*>, 32>;
+
   /// While this holds, nothing is stored and new rows are refused.
   [[nodiscard]] bool is_log_full() const;
   /// The readings of tables below this rank must wait for the log.
@@ -91,16 +93,19 @@ class ReadingIngest {
                   protocol::PublishReply& reply);
   void match_rules(const program::Catalog& catalog, const program::Table& table,
                    program::Reading& reading, const state::Sensor* sensor);
-  /// `may_match` is false if `reading` is known to match no rule of `catalog`. `is_continuation` is
-  /// true if the same rules were skipped for the sensor's previous sample, and would be again.
+  /// `may_match` is false if `reading` is known to match no rule without inputs. `is_continuation`
+  /// is true if the same rules were skipped for the sensor's previous sample, and would be again.
   void store_reading(const program::Catalog& catalog, const program::Table& table,
                      const program::Reading& reading, const state::Sensor* sensor, bool may_match,
                      bool is_continuation = false);
   /// `sensor` is the active one of `sample.key`, or nullptr.
   const state::Sensor& store_sample(const state::Sensor* sensor, const state::LoggedSample& sample);
-  /// For the reading of the latest match_rules().
-  [[nodiscard]] ReadingBacklog::Rank rank_reading(const program::Catalog& catalog,
-                                                  const program::Reading& reading) const;
+  /// These are for the reading of the latest match_rules(). The first adds the rules with inputs to
+  /// its matching rules, and returns the criticality of each of those.
+  RuleMatches complete_matches(const program::Catalog& catalog, const program::Table& table,
+                               program::Reading& reading);
+  ReadingBacklog::Rank rank_reading(const program::Catalog& catalog, const program::Table& table,
+                                    program::Reading& reading);
   void store_entry(const program::Catalog& catalog, ReadingBacklog::Entry& queued);
   void notify_waiters(const program::Key& key);
   void notify_waiter(const state::AttemptId& attempt);
@@ -117,6 +122,7 @@ class ReadingIngest {
 
   /// The values of the reading whose rules are being evaluated.
   Row event_row_;
+  std::vector<program::Datum> rule_cells_;
   SensorCaches caches_;
   TableBacklogs backlogs_;
   MonotonicTime polled_at_;

@@ -45,15 +45,18 @@ std::optional<WallTime> find_last_data_time(const program::Table& table,
   return steps.to_steady_time(std::get<WallTime>((*row)[table.time_column]));
 }
 
-bool is_retired(const state::RowStore& rows, ByteView key, const state::Version& latest) {
-  if (latest.row.empty()) {
-    return true;
+Timestamp find_retirement_time(const state::RowEntry* entry) {
+  Timestamp time{};
+  if (entry != nullptr) [[unlikely]] {
+    for (const auto& intent : participant::list_intents(*entry)) {
+      time = intent.is_committed ? std::max(time, intent.timestamp) : time;
+    }
   }
-  const state::RowEntry* entry = rows.find_row(key);
-  return entry != nullptr &&
-         std::ranges::any_of(participant::list_intents(*entry), [&](const auto& intent) {
-           return intent.is_committed && intent.timestamp >= latest.timestamp;
-         });
+  return time;
+}
+
+bool is_retired(const state::RowStore& rows, ByteView key, const state::Version& latest) {
+  return latest.row.empty() || find_retirement_time(rows.find_row(key)) >= latest.timestamp;
 }
 
 }  // namespace firmdb::rules

@@ -26,6 +26,10 @@ std::optional<WallTime> find_last_data_time(const program::Table& table,
                                             const state::Version& latest,
                                             const site::StepTracker& steps);
 
+/// The timestamp of the latest committed DELETE of a sensor that is not applied yet, or 0. `entry`
+/// is the result of RowStore::find_row() for its key.
+Timestamp find_retirement_time(const state::RowEntry* entry);
+
 /// Whether the sensor `key` has no sample, or will have none once a committed DELETE is applied.
 bool is_retired(const state::RowStore& rows, ByteView key, const state::Version& latest);
 

@@ -24,20 +24,42 @@ struct SensorCache {
   bool is_watched = false;
 };
 
-/// By state::SensorIndex. Whoever gives an index to another sensor resets its element.
+/// By state::SensorIndex.
+template <typename Element>
+class SensorArray {
+ public:
+  [[nodiscard]] std::size_t size() const { return chunks_.size() * kChunkSize; }
+  /// May return nullptr unless get_element() was called for `index`.
+  Element* find_element(std::size_t index) {
+    return index < size() && chunks_[index / kChunkSize]
+               ? &(*chunks_[index / kChunkSize])[index % kChunkSize]
+               : nullptr;
+  }
+  Element& get_element(std::size_t index) {
+    if (index >= size()) [[unlikely]] {
+      chunks_.resize((index / kChunkSize) + 1);
+    }
+    std::unique_ptr<Chunk>& chunk = chunks_[index / kChunkSize];
+    if (!chunk) [[unlikely]] {
+      chunk = std::make_unique<Chunk>();
+    }
+    return (*chunk)[index % kChunkSize];
+  }
+
+ private:
+  /// Chunks are allocated on demand, so a new leader of many sensors does not stall.
+  static constexpr std::size_t kChunkSize = 256;
+  using Chunk = std::array<Element, kChunkSize>;
+
+  std::vector<std::unique_ptr<Chunk>> chunks_;
+};
+
+/// Whoever gives an index to another sensor resets its element.
 class SensorCaches {
  public:
   /// Resets the element if it is of another `catalog_version`.
   SensorCache& get_cache(const state::Sensor& sensor, program::CatalogVersion catalog_version) {
-    const std::size_t chunk_index = sensor.index / kChunkSize;
-    if (chunk_index >= chunks_.size()) [[unlikely]] {
-      chunks_.resize(chunk_index + 1);
-    }
-    std::unique_ptr<Chunk>& chunk = chunks_[chunk_index];
-    if (!chunk) [[unlikely]] {
-      chunk = std::make_unique<Chunk>();
-    }
-    SensorCache& cache = (*chunk)[sensor.index % kChunkSize];
+    SensorCache& cache = caches_.get_element(sensor.index);
     if (const auto low_bits = static_cast<std::uint32_t>(catalog_version);
         cache.catalog_version != low_bits) [[unlikely]] {
       cache = {.catalog_version = low_bits};
@@ -46,11 +68,7 @@ class SensorCaches {
   }
 
  private:
-  /// Chunks are allocated on demand, so a new leader of many sensors does not stall.
-  static constexpr std::size_t kChunkSize = 256;
-  using Chunk = std::array<SensorCache, kChunkSize>;
-
-  std::vector<std::unique_ptr<Chunk>> chunks_;
+  SensorArray<SensorCache> caches_;
 };
 
 }  // namespace firmdb::rules

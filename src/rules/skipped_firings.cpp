@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "program/triggers.h"
+
 namespace firmdb::rules {
 namespace {
 
@@ -71,12 +73,12 @@ std::vector<SkippedFirings::Group> SkippedFirings::make_groups() const {
   return groups;
 }
 
-program::Trigger SkippedFirings::make_trigger(const Group& group, const Row& row,
+program::Trigger SkippedFirings::make_trigger(const Group& group, const program::Datum* cells,
                                               SiteId site_count) {
   const program::Rule& rule = *group.first_rule;
   if (!long_actions_.contains(rule.id)) {
     program::Trigger trigger;
-    std::ignore = evaluate_rule_action(rule, row, site_count, trigger);
+    std::ignore = evaluate_rule_action(rule, cells, site_count, trigger);
     const auto contingency = std::exchange(trigger.contingency, std::nullopt);
     if (count_text_bytes(trigger.invocation) + (contingency ? count_text_bytes(*contingency) : 0) <=
         kMaxArgumentBytes) {

@@ -33,7 +33,7 @@ class SkippedFirings {
 
   /// The action of `group` for `row`, with no contingency or site. Its arguments are NULL if they
   /// are long, or if they were for an earlier skip of its rule since no row had one.
-  program::Trigger make_trigger(const Group& group, const Row& row, SiteId site_count);
+  program::Trigger make_trigger(const Group& group, const program::Datum* cells, SiteId site_count);
 
   /// `match_hash` is not 0, and identifies the rules that matched the latest event of `key`.
   /// `top_match_hash` is ReadingBacklog::Rank::top_match_hash.

@@ -176,6 +176,7 @@ void MemoryLimit::describe_usage(protocol::StatusReply& status) const {
   add_gauge("firmdb_episode_memory_bytes", rows_.get_episode_bytes());
   const std::size_t history_bytes = rows_.sensors.get_history_bytes();
   add_gauge("firmdb_history_bytes", history_bytes);
+  add_gauge("firmdb_window_memory_bytes", window_bytes_);
   if (limit_bytes_ == kUnlimited) {
     return;
   }

@@ -22,6 +22,11 @@ class MemoryLimit {
     pending_bytes_ -= estimate_pending_bytes(operation);
   }
 
+  /// Counts the state of rules' windows.
+  void resize_windows(std::size_t old_size, std::size_t new_size) {
+    window_bytes_ += new_size - old_size;
+  }
+
   /// True if encoded work of `byte_count` bytes fits, whatever it writes.
   [[nodiscard]] bool admits_any_work(std::size_t byte_count, Criticality criticality) const;
   /// Work that does not grow the site's rows in total is always admitted.
@@ -54,7 +59,7 @@ class MemoryLimit {
     return state::estimate_row_bytes(operation.key.size(), operation.payload.size());
   }
   [[nodiscard]] std::size_t get_used_bytes() const {
-    return rows_.get_row_bytes() + pending_bytes_;
+    return rows_.get_row_bytes() + pending_bytes_ + window_bytes_;
   }
   [[nodiscard]] std::size_t get_episode_limit(Criticality criticality) const;
   [[nodiscard]] bool has_capacity(std::size_t byte_count, Criticality criticality) const;
@@ -63,6 +68,7 @@ class MemoryLimit {
   SiteId site_;
   const state::RowStore& rows_;
   std::size_t pending_bytes_ = 0;
+  std::size_t window_bytes_ = 0;
 };
 
 }  // namespace firmdb::site

@@ -54,6 +54,14 @@ bool has_outer_value(const Expression* expression) {
          std::ranges::any_of(expression->operands, has_outer_value);
 }
 
+/// The operation that computes the aggregate `name` from merged moments, if it has them.
+std::optional<Operation> find_moments_result(std::string_view name) {
+  if (name == "stddev" || name == "stddev_samp") {
+    return Operation::kStandardDeviation;
+  }
+  return name == "regr_slope" ? std::optional(Operation::kRegressionSlope) : std::nullopt;
+}
+
 AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name) {
   node.check_fields({"funcname", "funcformat", "args", "agg_distinct", "agg_filter",
                      name == "count" ? "agg_star" : ""});
@@ -65,10 +73,16 @@ AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name)
     arguments.push_back(
         make_constant(scope, Type::kInteger, program::make_integer(1), node.get_position()));
   }
-  if (arguments.size() != 1) {
-    node.throw_error("{}() takes one argument", name);
+  if (arguments.size() != (name == "regr_slope" ? 2 : 1)) {
+    node.throw_error("{}() takes {}", name,
+                     name == "regr_slope" ? "two arguments" : "one argument");
   }
-  const Expression* value = resolve_untyped(scope, arguments.front());
+  const Expression* value =
+      find_moments_result(name)
+          ? make_operation(scope, Operation::kMoments, Type::kText,
+                           {coerce_expression(scope, arguments.front(), Type::kDouble),
+                            coerce_expression(scope, arguments.back(), Type::kDouble)})
+          : resolve_untyped(scope, arguments.front());
   if (filter != nullptr) {
     value = make_operation(scope, Operation::kCase, value->type,
                            {filter, value, make_constant(scope, value->type, {}, 0)});
@@ -83,7 +97,9 @@ AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name)
 
 const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
   const std::string_view name = node["funcname"].get_name();
-  if (name != "count" && name != "sum" && name != "min" && name != "max" && name != "avg") {
+  const std::optional<Operation> moments_result = find_moments_result(name);
+  if (name != "count" && name != "sum" && name != "min" && name != "max" && name != "avg" &&
+      !moments_result) {
     return nullptr;
   }
   if (scope.aggregating_query == nullptr) {
@@ -93,6 +109,11 @@ const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
   const Expression* const argument = input.value;
   if (name == "count") {
     return add_count(scope, input);
+  }
+  if (moments_result) {
+    return make_operation(
+        scope, *moments_result, Type::kDouble,
+        {add_aggregate(scope, input, {Operation::kMergeMoments, {}, Type::kText, argument})});
   }
   if (name == "min" || name == "max") {
     const Operation operation = name == "min" ? Operation::kLeast : Operation::kGreatest;

@@ -2,6 +2,7 @@
 
 #include "program/trigonometry.h"
 #include "program/value_text.h"
+#include "sql/bind_rule_input.h"
 #include "sql/binder.h"
 
 namespace firmdb::sql {
@@ -143,6 +144,9 @@ const Expression* bind_function(Scope& scope, const Node& node) {
     return aggregate;
   }
   node.check_fields({"funcname", "args", "funcformat"});
+  if (const Expression* window = try_bind_window(scope, node)) {
+    return window;
+  }
   ExpressionList arguments = bind_list(scope, node["args"]);
   for (const Function& function : kFunctions) {
     if (function.name == name && function.parameter_count == arguments.size()) {

@@ -1,3 +1,4 @@
+#include "sql/bind_rule_input.h"
 #include "sql/query_compiler.h"
 
 namespace firmdb::sql {
@@ -39,9 +40,13 @@ std::unique_ptr<Query> compile_nested_select(Scope& scope, const Node& node,
 }  // namespace
 
 const Expression* bind_subquery(Scope& scope, const Node& node) {
+  if (scope.rule_inputs != nullptr) {
+    return bind_setting_lookup(scope, node);
+  }
   if (scope.code == nullptr) {
     node.throw_error(
-        "a subquery is not supported in a DEFAULT, a CHECK constraint or a rule; use a procedure");
+        "a subquery is not supported in a DEFAULT, a CHECK constraint or a rule that is not on a "
+        "reading table; use a procedure");
   }
   program::Subquery subquery{{.operation = Operation::kSubquery,
                               .type = Type::kBoolean,

@@ -146,8 +146,16 @@ const Expression* bind_logical(Scope& scope, const Node& node) {
                         Type::kBoolean, std::move(operands));
 }
 
+/// Binds an operand whose NULL the enclosing expression handles.
+const Expression* bind_nullable(Scope& scope, const Node& node) {
+  const bool accepted_missing_setting = std::exchange(scope.accepts_missing_setting, true);
+  const Expression* const expression = bind_expression(scope, node);
+  scope.accepts_missing_setting = accepted_missing_setting;
+  return expression;
+}
+
 const Expression* bind_null_test(Scope& scope, const Node& node) {
-  const Expression* const test = make_null_test(scope, bind_expression(scope, node["arg"]));
+  const Expression* const test = make_null_test(scope, bind_nullable(scope, node["arg"]));
   return node["nulltesttype"].get_text() == "IS_NULL" ? test : make_negation(scope, test);
 }
 
@@ -187,7 +195,12 @@ const Expression* bind_case(Scope& scope, const Node& node) {
 }
 
 const Expression* bind_coalesce(Scope& scope, const Node& node) {
-  ExpressionList operands = bind_list(scope, node["args"]);
+  const std::vector<Node> arguments = node["args"].get_items();
+  ExpressionList operands;
+  for (const Node& argument : arguments) {
+    operands.push_back(&argument != &arguments.back() ? bind_nullable(scope, argument)
+                                                      : bind_expression(scope, argument));
+  }
   const Type type = unify_types(scope, operands);
   return make_operation(scope, Operation::kCoalesce, type, std::move(operands));
 }

@@ -1,6 +1,7 @@
 #include "sql/catalog_builder.h"
 
 #include "program/read_template.h"
+#include "program/rule_inputs.h"
 #include "program/rule_set.h"
 #include "program/table_ranks.h"
 #include "program/write_template.h"
@@ -199,8 +200,8 @@ class CatalogBuilder {
     catalog_.procedures_by_name.emplace(procedure.name, &procedure);
   }
 
-  /// A compiled rule depends on procedure signatures and, if its OLD follows NEW, on the column
-  /// count.
+  /// A compiled rule depends on procedure signatures, on the tables of its settings and, if other
+  /// cells follow NEW, on the column count.
   void inherit_rules() {
     const Catalog* const previous = inheritance_.catalog;
     if (previous == nullptr) {
@@ -224,14 +225,19 @@ class CatalogBuilder {
         widened_tables.insert(table->id);
       }
     }
-    if (changed_procedures.empty() && widened_tables.empty()) {
+    const auto is_dropped = [&](program::TableId id) { return catalog_.find_table(id) == nullptr; };
+    if (changed_procedures.empty() && widened_tables.empty() &&
+        std::ranges::none_of(previous->tables, is_dropped, &Table::id)) {
       return;
     }
     for (const program::Rule* rule : rules_->list_rules()) {
       const std::optional<program::Call>& contingency = rule->code->action.contingency;
-      const bool has_two_rows =
-          rule->event == program::RuleEvent::kUpdate || rule->uses_previous_sample;
+      const program::RuleInputs* const inputs = rule->code->inputs.get();
+      const bool has_two_rows = rule->event == program::RuleEvent::kUpdate ||
+                                rule->uses_previous_sample || inputs != nullptr;
       if ((has_two_rows && widened_tables.contains(rule->table)) ||
+          (inputs != nullptr &&
+           std::ranges::any_of(inputs->lookups, is_dropped, &program::SettingLookup::table)) ||
           changed_procedures.contains(rule->procedure) ||
           (contingency && changed_procedures.contains(contingency->procedure_name))) {
         definitions_.insert_definition(rule->to_definition());

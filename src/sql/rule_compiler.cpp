@@ -8,6 +8,7 @@
 #include <set>
 
 #include "program/key.h"
+#include "sql/bind_rule_input.h"
 #include "sql/binder.h"
 #include "sql/call_compiler.h"
 #include "sql/key_predicates.h"
@@ -98,6 +99,10 @@ QuietRange find_constant_range(const Expression& condition, bool value) {
   return range;
 }
 
+bool is_old_cell(const Table& table, std::size_t cell_index) {
+  return cell_index / table.columns.size() == 1;
+}
+
 QuietRange find_quiet_range(const Table& table, const KeyPredicates& predicates,
                             const program::RuleCode& code) {
   // Only the first conjunct that is not on key columns, so that no error of an earlier one is
@@ -113,21 +118,14 @@ QuietRange find_quiet_range(const Table& table, const KeyPredicates& predicates,
   }
   // A sample is tested against the range without its predecessor.
   const bool is_on_old_sample =
-      table.kind == program::TableKind::kReading && range.column >= table.columns.size();
+      table.kind == program::TableKind::kReading &&
+      (is_old_cell(table, range.column) || range.column == QuietRange::kAnyColumn);
   return is_on_old_sample ? QuietRange() : range;
-}
-
-bool depends_on_sample(const Expression* condition, const Table& table) {
-  program::ColumnMask columns = condition != nullptr ? condition->columns : 0;
-  for (const program::ColumnIndex column : table.primary_key) {
-    columns &= column < program::kLastMaskBit ? ~program::get_column_bit(column) : columns;
-  }
-  return columns != 0;
 }
 
 bool has_old_column(const program::RuleCode& code, const Table& table) {
   return std::ranges::any_of(code.pool.nodes, [&](const Expression& node) {
-    return node.operation == Operation::kColumn && node.index >= table.columns.size();
+    return node.operation == Operation::kColumn && is_old_cell(table, node.index);
   });
 }
 
@@ -173,12 +171,19 @@ void compile_rule(const program::Catalog& catalog, const Node& statement, progra
   if (rule.event == RuleEvent::kUpdate || rule.event == RuleEvent::kReading) {
     scope.row_sources.push_back({"old", &table, table.columns.size(), true});
   }
+  RuleInputScope input_scope{rule, table};
+  scope.rule_inputs = table.kind == program::TableKind::kReading ? &input_scope : nullptr;
   code->condition = bind_typed(scope, statement["whereClause"], Type::kBoolean);
-  rule.depends_on_sample = depends_on_sample(code->condition, table);
+  rule.depends_on_sample =
+      code->condition != nullptr && input_scope.depends_on_sample(*code->condition);
   compile_action(scope, statement, {rule, *code});
+  rule.has_windows = !input_scope.inputs.windows.empty();
+  if (rule.has_windows || !input_scope.inputs.lookups.empty()) {
+    code->inputs = std::make_shared<program::RuleInputs>(std::move(input_scope.inputs));
+  }
   rule.uses_previous_sample = rule.event == RuleEvent::kReading && has_old_column(*code, table);
-  rule.needs_every_sample = rule.uses_previous_sample || rule.pickup_delay > Duration() ||
-                            code->reset_condition != nullptr;
+  rule.needs_every_sample = rule.uses_previous_sample || rule.has_windows ||
+                            code->pickup_delay != nullptr || code->reset_condition != nullptr;
   const KeyPredicates predicates =
       extract_key_predicates(scope, table, code->condition, KeyUse::kRuleIndex);
   code->keys = list_rule_keys(predicates);

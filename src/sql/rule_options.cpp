@@ -33,17 +33,8 @@ void compile_repeat(Scope& /*scope*/, const Node& value, const RuleDraft& draft)
   }
 }
 
-/// A number would count as seconds, where a relay's setting is in milliseconds or cycles.
-Duration parse_delay(const Node& value, std::string_view name) {
-  const Node literal = strip_interval_cast(value);
-  if (literal.get_literal().find_first_not_of("0123456789. ") == std::string::npos) {
-    literal.throw_error("{} must be a constant interval with a unit, such as '100ms'", name);
-  }
-  return get_interval_option(literal, name);
-}
-
-void compile_pickup_delay(Scope& /*scope*/, const Node& value, const RuleDraft& draft) {
-  draft.rule.pickup_delay = parse_delay(value, "pickup_delay");
+void compile_pickup_delay(Scope& scope, const Node& value, const RuleDraft& draft) {
+  draft.code.pickup_delay = bind_delay(scope, value, "pickup_delay");
 }
 
 void compile_reset_when(Scope& scope, const Node& value, const RuleDraft& draft) {
@@ -90,6 +81,23 @@ constexpr std::array kOptions{
 
 }  // namespace
 
+/// A number would count as seconds, where a relay's setting is in milliseconds or cycles.
+Duration parse_delay(const Node& value, std::string_view name) {
+  const Node literal = strip_interval_cast(value);
+  if (literal.get_literal().find_first_not_of("0123456789. ") == std::string::npos) {
+    literal.throw_error("{} must be a constant interval with a unit, such as '100ms'", name);
+  }
+  return get_interval_option(literal, name);
+}
+
+const Expression* bind_delay(Scope& scope, const Node& value, std::string_view name) {
+  if (strip_interval_cast(value).get_type() != "A_Const") {
+    return bind_typed(scope, value, Type::kInterval, CastContext::kImplicit);
+  }
+  return make_constant(scope, Type::kInterval, program::to_datum(parse_delay(value, name)),
+                       value.get_position());
+}
+
 bool try_compile_rule_option(Scope& scope, const Node& argument, const RuleDraft* draft) {
   const auto* const option =
       std::ranges::find(kOptions, argument["name"].get_text(), &RuleOption::name);
@@ -107,7 +115,7 @@ bool try_compile_rule_option(Scope& scope, const Node& argument, const RuleDraft
 void check_rule_options(const Node& call, const RuleDraft& draft) {
   const auto& [rule, code] = draft;
   if (!rule.depends_on_sample &&
-      (rule.pickup_delay > Duration() || code.reset_condition != nullptr)) {
+      (code.pickup_delay != nullptr || code.reset_condition != nullptr)) {
     call.throw_error("{} requires a WHERE condition on a column outside the primary key",
                      code.reset_condition != nullptr ? "reset_when" : "pickup_delay");
   }

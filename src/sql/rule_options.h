@@ -12,6 +12,11 @@ struct RuleDraft {
   program::RuleCode& code;
 };
 
+/// Parses the literal `value` of the option `name`, which needs a unit.
+Duration parse_delay(const Node& value, std::string_view name);
+/// The same for an option that may also be an expression.
+const Expression* bind_delay(Scope& scope, const Node& value, std::string_view name);
+
 /// Returns false if the NamedArgExpr `argument` is no such option. `draft` is nullptr outside a
 /// rule.
 bool try_compile_rule_option(Scope& scope, const Node& argument, const RuleDraft* draft);

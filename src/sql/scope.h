@@ -59,6 +59,8 @@ struct EnclosingQuery {
   ExpressionList outer_values;
 };
 
+struct RuleInputScope;
+
 struct Scope {
   const program::Catalog& catalog;
   program::ExpressionPool& pool;
@@ -84,6 +86,10 @@ struct Scope {
   EnclosingQuery* enclosing_query = nullptr;
   /// The query that receives aggregates, in the clauses that may have them.
   Query* aggregating_query = nullptr;
+  /// Set in a rule on a reading table: bind_rule_input.h.
+  RuleInputScope* rule_inputs = nullptr;
+  /// The expression around a rule's subquery handles its NULL, which is otherwise an error.
+  bool accepts_missing_setting = false;
 
   /// Every reference to a variable so far.
   std::vector<Slot> used_slots;

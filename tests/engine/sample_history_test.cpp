@@ -76,6 +76,15 @@ class SampleHistoryTest : public SchemeTest, public testing::WithParamInterface<
     return indexes;
   }
 
+  /// Sheds when the frequency falls by more than 1.5 Hz/s between two samples.
+  void define_step_rule() {
+    define(R"(
+        CREATE RULE rate_of_change AS ON UPDATE TO bus_frequency
+        WHERE (OLD.hz - NEW.hz) / extract(epoch FROM NEW.sampled_at - OLD.sampled_at) > 1.5
+        DO ALSO SELECT trigger_transaction(shed_block(NEW.site, 50), criticality => 15);)");
+    run_for(100ms);
+  }
+
   /// The series had samples that no rule needs.
   void expect_collapse_in_burst() const {
     if (GetParam().is_burst && !GetParam().failover_delay) {
@@ -111,7 +120,7 @@ TEST_P(SampleHistoryTest, PickupDelayAppliesToARuleThatFiresOnce) {
 }
 
 TEST_P(SampleHistoryTest, RateOfChangeComparesConsecutiveSamples) {
-  define_example("rate_of_change");
+  define_step_rule();
   // A step of 0.02 Hz is 1.2 Hz/s, and one of 0.03 Hz is 1.8 Hz/s.
   const Series series{60.00, 59.98, 59.96, 59.94, 59.92, 59.89, 59.86, 59.86, 59.86, 59.84,
                       59.82, 59.80, 59.78, 59.90, 59.87, 59.87, 59.85, 59.83, 59.81, 59.79};
@@ -119,11 +128,20 @@ TEST_P(SampleHistoryTest, RateOfChangeComparesConsecutiveSamples) {
 }
 
 TEST_P(SampleHistoryTest, OldIsTheLastSampleThatHadData) {
-  define_example("rate_of_change");
+  define_step_rule();
   // Over three periods, 0.06 Hz is 1.2 Hz/s and 0.09 Hz is 1.8 Hz/s.
   const Series series{kMissing, 60, kMissing, kMissing, 59.94, kMissing, kMissing, 59.85, 59.85};
   EXPECT_THAT(run_series("bus_frequency", series), ElementsAre(7));
   EXPECT_THAT(list_outcomes("shed_block"), testing::SizeIs(1));
+}
+
+TEST_P(SampleHistoryTest, WindowHasEverySampleOnce) {
+  define(R"(
+      CREATE RULE mean AS ON UPDATE TO tie_flow WHERE window_avg(NEW.mw, '60ms') >= 1000
+      DO ALSO SELECT trigger_transaction(shed_block(0, 50));)");
+  run_for(100ms);
+  const Series series{4000, 0, 0, 0, 0, 3999, 0, 0, 1, 0, 0, 0, 0, 2000, kMissing, 0, 1000, 0, 0};
+  EXPECT_THAT(run_series("tie_flow", series), ElementsAre(8, 16));
 }
 
 TEST_P(SampleHistoryTest, OldIsAnArgumentOfAThresholdRule) {

@@ -22,11 +22,12 @@ inline Series make_series(std::initializer_list<std::pair<int, double>> runs) {
 
 class SchemeTest : public EngineTest {
  public:
-  SchemeTest() {
+  explicit SchemeTest(OptionsEditor edit_options = [](ClusterOptions&) {})
+      : EngineTest(edit_options) {
     const std::string schema = read_source_file("examples/schemes/schema.sql");
-    const std::size_t insert_offset = schema.rfind("INSERT");
+    const std::size_t insert_offset = schema.find("INSERT");
     define(schema.substr(0, insert_offset));
-    query_rows(0, schema.substr(insert_offset));
+    query_rows(0, fmt::format("DO $$ BEGIN {} END $$", schema.substr(insert_offset)));
   }
 
   void define_example(std::string_view name) {

@@ -1,6 +1,7 @@
 """Runs each rule of examples/schemes on a cluster, through the Python client."""
 
 import math
+import random
 import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -22,7 +23,7 @@ class SchemesTest(ClusterTestCase):
         self.addCleanup(
             self.client.apply_definitions,
             "DROP PROCEDURE IF EXISTS check_corridor, shed_block;"
-            "DROP TABLE bus_frequency, tie_flow, load_relief;",
+            "DROP TABLE bus_frequency, tie_flow, line_setting, load_relief;",
         )
 
     def define_example(self, name):
@@ -57,8 +58,24 @@ class SchemesTest(ClusterTestCase):
 
     def test_rate_of_change(self):
         self.define_example("rate_of_change")
-        values = [60.0, 59.98, 59.96, math.nan, 59.92, 59.89]
-        self.assertEqual(list(self.run_series("bus_frequency", values)), [5])
+        noise = random.Random(1)
+        values = [noise.gauss(60, 0.002) for _ in range(40)]
+        # The fit has half of this ramp of 2.2 Hz/s after 7 frames, and less before.
+        values += [60 - 2.2 * frame / 60 for frame in range(8)]
+        self.assertEqual(list(self.run_series("bus_frequency", values)), [47])
+        self.assertEqual(self.get_shed_mw(0), 50)
+
+    def test_inverse_time(self):
+        self.define_example("inverse_time")
+        self.client.execute_sql("UPDATE line_setting SET time_dial = 0.0105 WHERE site = 0")
+        # The window is full after 10 s.
+        end_time = datetime.now(UTC) + timedelta(seconds=10)
+        while (now := datetime.now(UTC)) < end_time:
+            self.client.publish_readings("tie_flow", [(0, 1, 990.0, now - timedelta(seconds=0.5))])
+            time.sleep(0.05)
+        # Twice the pickup takes 80 * 0.0105 / 3 = 0.28 s, or 16.8 frames.
+        outcomes = self.run_series("tie_flow", [2000.0] * 18)
+        self.assertEqual({index: x.criticality for index, x in outcomes.items()}, {17: 14})
         self.assertEqual(self.get_shed_mw(0), 50)
 
     def test_hysteresis(self):

@@ -71,7 +71,9 @@ class ShardFuzzer {
     }
     const WallTime end_time = cluster_.get_time() + 40ms;
     follow_streams(cluster_, *clients[0], history_.subscriptions.emplace_back());
-    sensor_.emplace(cluster_, *clients[0], RowKey{}, SensorWorkloadOptions{5ms}, history_)
+    sensor_
+        .emplace(cluster_, *clients[0], kSensorTable, RowKey{}, SensorWorkloadOptions{5ms},
+                 history_.sensors[{}])
         .start(end_time);
     transactions_.emplace(cluster_, clients, options, history_).start(end_time);
     run_for(20ms);

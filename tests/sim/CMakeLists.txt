@@ -24,6 +24,9 @@ add_test(NAME sim.protection_schemes
          COMMAND firmdb-sim --variant protection_schemes --seeds 1..30 --jobs 2)
 set_tests_properties(sim.protection_schemes PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 
+add_test(NAME sim.signals COMMAND firmdb-sim --variant signals --seeds 1..20 --jobs 2)
+set_tests_properties(sim.signals PROPERTIES PROCESSORS 2 TIMEOUT 1200)
+
 add_test(NAME sim.retries COMMAND firmdb-sim --variant retries --seeds 1..30 --jobs 2)
 set_tests_properties(sim.retries PROPERTIES PROCESSORS 2 TIMEOUT 1200)
 

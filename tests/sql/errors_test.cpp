@@ -149,6 +149,57 @@ TEST(ErrorsTest, RejectsInvalidShardOptions) {
       "both time_column and valid_for");
 }
 
+TEST(ErrorsTest, RejectsInvalidWindowsAndSettings) {
+  for (const auto& [condition, message] : {
+           std::pair("^window_avg(NEW.site) > 0", "takes a number and a length"),
+           {"window_avg(NEW.site, ^250) > 0", "with a unit"},
+           {"window_avg(NEW.site, ^'61min') > 0", "at most 1 hour"},
+           {"window_avg(^NEW.at, '1s') > 0", "expected type double precision"},
+           {"window_avg(^OLD.site, '1s') > 0", "may use only NEW"},
+           {"window_avg(^window_max(NEW.site, '1s'), '1s') > 0", "may use only NEW"},
+           {"^(SELECT n FROM t) > 0", "lacks t.site = value"},
+           {"^(SELECT n FROM t WHERE site = n) > 0", "lacks t.site = value"},
+           {"^(SELECT n FROM t WHERE site = 1) > 0", "use t.site = NEW.site"},
+           {"^(SELECT n, n FROM t WHERE site = NEW.site) > 0", "one value from one table"},
+           {"(SELECT ^max(n) FROM t WHERE site = NEW.site) > 0", "not allowed here"},
+           {"EXISTS (SELECT ^max(n) FROM t WHERE site = NEW.site)", "not allowed here"},
+           {"(SELECT site FROM ^r WHERE site = NEW.site) > 0", "must read a durable table"},
+       }) {
+    expect_error(fmt::format("CREATE RULE a AS ON UPDATE TO r WHERE {} DO SELECT "
+                             "trigger_transaction(p())",
+                             condition),
+                 message);
+  }
+  expect_error("SELECT ^window_avg(n, '1s') FROM t", "applies only to a rule ON UPDATE");
+  expect_error(
+      "CREATE RULE a AS ON DELETE TO r WHERE ^window_avg(1, '1s') > 0 DO SELECT "
+      "trigger_transaction(p())",
+      "applies only to a rule ON UPDATE");
+}
+
+TEST(ErrorsTest, RejectsASettingThatMayBeAtAnotherShard) {
+  TestDatabase database(R"(
+      CREATE TABLE r (site int, id int, n int, at timestamptz, PRIMARY KEY (site, id)) WITH (site_column = site,
+        time_column = at, valid_for = '1s', shard_column = id, shard_range_size = 10);
+      CREATE TABLE split (site int, id int, n int, PRIMARY KEY (site, id))
+        WITH (site_column = site, shard_column = id, shard_range_size = 10);
+      CREATE TABLE whole (site int, id int, n int, PRIMARY KEY (site, id)) WITH (site_column = site);
+      CREATE PROCEDURE p() LANGUAGE plpgsql AS 'BEGIN END')");
+  const auto create_rule = [&](std::string_view table, std::string_view id) {
+    return database
+        .apply_script(
+            fmt::format("CREATE RULE a AS ON UPDATE TO r WHERE NEW.n > (SELECT n FROM {} WHERE "
+                        "site = NEW.site AND id = {}) DO SELECT trigger_transaction(p())",
+                        table, id))
+        .message;
+  };
+  EXPECT_THAT(create_rule("whole", "NEW.id"), testing::HasSubstr(R"("whole" is not split like)"));
+  EXPECT_THAT(create_rule("split", "NEW.id + 1"), testing::HasSubstr("use split.id = NEW.id"));
+  EXPECT_EQ(create_rule("split", "NEW.id"), "");
+  EXPECT_THAT(database.apply_script("DROP TABLE split").message,
+              testing::HasSubstr("rule a depends on a dropped or changed object"));
+}
+
 TEST(ErrorsTest, RejectsInvalidRuleOptions) {
   constexpr const char* kSample = "ON UPDATE TO r WHERE NEW.at > '2020-01-01'";
   for (const auto& [event, call, message] : {

@@ -44,6 +44,7 @@ constexpr const char* kStatements[] = {
     "SELECT * FROM t",
     "SELECT count(*), count(n), sum(n), avg(n), min(s), max(s || id), sum(n * 1.5) FROM t",
     "SELECT count(DISTINCT n), sum(DISTINCT n), count(DISTINCT s) FROM t WHERE id > 9",
+    "SELECT s, round(stddev(n), 6), round(regr_slope(n, id), 6) FROM t GROUP BY s",
     "SELECT count(*), max(s) FROM t WHERE n > 100",
     "SELECT s, count(*), max(s || n) FROM t GROUP BY s HAVING count(*) > 10 ORDER BY 3 DESC",
     "SELECT site, id FROM t ORDER BY n DESC, s LIMIT 9 OFFSET 20",

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "program/triggers.h"
 #include "sql/script.h"
 #include "tests/sql/test_database.h"
 
@@ -14,6 +15,12 @@ using namespace std::chrono_literals;
 using program::RuleEvent;
 using testing::ElementsAre;
 using testing::HasSubstr;
+
+std::vector<program::Datum> to_cells(const Row& row) {
+  std::vector<program::Datum> cells(row.size());
+  std::ranges::transform(row, cells.begin(), program::to_datum);
+  return cells;
+}
 
 class RulesTest : public testing::Test {
  public:
@@ -79,8 +86,8 @@ TEST_F(RulesTest, ReadingFiresCheckThatTriggersAction) {
   const Row reading = {0, 7, 1600.0, kTestTime};
   EXPECT_THAT(match_rules("line_flow", RuleEvent::kReading, reading), ElementsAre("overload"));
   program::Trigger check;
-  EXPECT_FALSE(evaluate_rule_action(*database.catalog->rules->list_rules()[0], reading,
-                                    kTestSiteCount, check));
+  EXPECT_FALSE(evaluate_rule_action(*database.catalog->rules->list_rules()[0],
+                                    to_cells(reading).data(), kTestSiteCount, check));
   EXPECT_EQ(check.invocation.procedure, "check_line");
   EXPECT_EQ(check.criticality, 15);
   EXPECT_EQ(check.deadline, 100ms);
@@ -150,7 +157,8 @@ TEST_F(RulesTest, MatchesByEventKeyAndCondition) {
   const Row failing = {1, 3, 0.0, kTestTime};
   EXPECT_THAT(match_rules("line_flow", RuleEvent::kReading, failing), ElementsAre("keyed"));
   program::Trigger trigger;
-  EXPECT_EQ(evaluate_rule_action(*database.catalog->rules->list_rules()[1], failing, 12, trigger)
+  EXPECT_EQ(evaluate_rule_action(*database.catalog->rules->list_rules()[1],
+                                 to_cells(failing).data(), 12, trigger)
                 .value()
                 .message,
             "division by zero");

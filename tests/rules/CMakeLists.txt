@@ -1,0 +1,1 @@
+firmdb_add_test(rules firmdb_rules firmdb_sim_model)
