@@ -258,7 +258,7 @@ void use_signals(Random& random, Scenario& scenario) {
                       .feed_fault_ratio = 0.01};
   scenario.load_duration = std::max<Duration>(scenario.load_duration, 2s);
   scenario.transactions.mean_interval = 50ms;
-  scenario.sensors.reset();
+  scenario.sensors = SensorWorkloadOptions{.mean_interval = 100ms};
   scenario.burst_count = 0;
   // The checks need every outcome.
   scenario.cluster.engine.outcome_retention_bytes = EngineOptions{}.outcome_retention_bytes;

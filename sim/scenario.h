@@ -85,7 +85,7 @@ enum class Variant : std::uint8_t {
   kLiveSensors,
   /// Sites are destroyed and recovered, among the seed's faults. RecoverySimulation runs it.
   kSiteRecovery,
-  /// Rules with windows and settings.
+  /// Rules with windows, settings and delayed steps.
   kSignals,
 };
 

@@ -172,6 +172,9 @@ void Simulation::start_workloads(WallTime end_time) {
   if (actuator_) {
     actuator_->schedule_outages(end_time);
   }
+  if (scenario_.signals) {
+    schedule_disarming(end_time);
+  }
   if (scenario_.max_batch_size > 0) {
     schedule_batch(end_time);
   }
@@ -199,6 +202,30 @@ void Simulation::schedule_burst(WallTime end_time) {
     transactions_.submit_burst(make_shard_id(site, shard_index),
                                static_cast<int>(random.draw_integer(90, 300)));
   });
+}
+
+void Simulation::schedule_disarming(WallTime end_time) {
+  Random& random = cluster_.get_random();
+  const Duration delay = random.draw_duration(200ms, 700ms);
+  if (cluster_.get_time() + delay >= end_time) {
+    return;
+  }
+  const auto submit_call = [this](std::string_view procedure) {
+    ClientProcess& client = *clients_.front();
+    const client::TransactionTicket ticket = client.create_ticket({});
+    history_.load_transactions.insert(ticket.id);
+    return client.start_request<TransactionResult>(
+        &ClientCore::execute_sql, ticket, fmt::format("CALL {}('{}')", procedure, kStepPlanRule),
+        Row{});
+  };
+  cluster_.get_scheduler().schedule_after(delay, [this, submit_call] {
+    history_.disarmings.push_back({cluster_.get_time(), submit_call("disarm_rule")});
+  });
+  cluster_.get_scheduler().schedule_after(delay + random.draw_duration(20ms, 80ms),
+                                          [this, submit_call, end_time] {
+                                            submit_call("arm_rule");
+                                            schedule_disarming(end_time);
+                                          });
 }
 
 void Simulation::schedule_batch(WallTime end_time) {
@@ -233,7 +260,7 @@ bool Simulation::define_retry_rules() {
 }
 
 bool Simulation::define_signal_rules() {
-  return apply_script(make_signal_script()) &&
+  return apply_script(make_signal_script(cluster_.get_site_count())) &&
          std::ranges::all_of(clients_, [this](ClientProcess* client) {
            return expect_progress("progress.initial_load", [&] {
              const auto result = client->run_request<TransactionResult>(

@@ -42,6 +42,7 @@ class Simulation {
   void wait_for_load_timestamps();
   void start_workloads(WallTime end_time);
   void schedule_burst(WallTime end_time);
+  void schedule_disarming(WallTime end_time);
   void schedule_batch(WallTime end_time);
   bool retire_meters();
   bool drain_work();

@@ -14,7 +14,11 @@ CREATE TABLE line_setting (
     criticality integer, PRIMARY KEY (site, line)
 ) WITH (site_column = site);
 
--- An actuator follows this table.
+-- An actuator follows these tables.
+CREATE TABLE breaker (
+    site integer, line integer, is_open boolean, is_backup_open boolean, PRIMARY KEY (site, line)
+) WITH (site_column = site);
+
 CREATE TABLE load_relief (
     site integer PRIMARY KEY, shed_mw bigint NOT NULL
 ) WITH (site_column = site);
@@ -25,4 +29,5 @@ BEGIN
 END $$;
 
 INSERT INTO line_setting VALUES (0, 1, 1000, 0.05, 14);
+INSERT INTO breaker VALUES (0, 1, false, false);
 INSERT INTO load_relief VALUES (0, 0), (1, 0), (2, 0);

@@ -67,7 +67,9 @@ enum class Reason : std::uint8_t {
   /// It has committed, but a value of its RETURNING clause had not arrived by the deadline. The
   /// result has no rows until get_outcome() has all values.
   kResultUnavailable,
-  kMaxValue = kResultUnavailable,
+  /// A delayed step whose rule was disarmed, disabled or dropped before it started.
+  kCanceled,
+  kMaxValue = kCanceled,
 };
 
 struct Error {
@@ -117,7 +119,7 @@ struct ReadingUse {
 struct TransactionInfo {
   TransactionId id;
   WallTime deadline;
-  /// Sensor timestamp of the root event, or the start of the root transaction.
+  /// Sensor timestamp of the root event, or the start of the root transaction, plus any `delay`.
   WallTime event_time;
   Criticality criticality = 0;
   CriticalitySource criticality_source = CriticalitySource::kDeclared;

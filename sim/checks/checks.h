@@ -31,6 +31,8 @@ void check_triggers(const Audit& audit);
 void check_schemes(const Audit& audit);
 /// The rules of sim/model/signal_rules.h see the windows of sim/model/window_model.h.
 void check_signals(const Audit& audit);
+/// P4: each of their delayed steps runs once and at its time, unless a disarming cancels it.
+void check_steps(const Audit& audit);
 /// The rules of sim/model/retry_rules.h retry and report their failed children as docs/rules.md
 /// states.
 void check_retries(const Audit& audit);
@@ -42,10 +44,10 @@ void check_streams(const Audit& audit);
 void check_events(const Audit& audit);
 
 inline void check_history(const Audit& audit) {
-  for (const auto check :
-       {check_atomicity, check_serializability, check_session_order, check_real_time_order,
-        check_readings, check_meters, check_frames, check_triggers, check_schemes, check_signals,
-        check_retries, check_streams, check_events, check_timeliness, check_shedding_order}) {
+  for (const auto check : {check_atomicity, check_serializability, check_session_order,
+                           check_real_time_order, check_readings, check_meters, check_frames,
+                           check_triggers, check_schemes, check_signals, check_steps, check_retries,
+                           check_streams, check_events, check_timeliness, check_shedding_order}) {
     check(audit);
   }
 }

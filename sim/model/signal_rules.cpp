@@ -21,11 +21,20 @@ CREATE RULE window_values AS ON UPDATE TO signal WHERE window_slope(NEW.level, '
 DO ALSO SELECT trigger_transaction(note_signal({values}), repeat => '1us');
 CREATE RULE window_episode AS ON UPDATE TO signal WHERE window_max(NEW.level, '{episode_length}ms') >= {alarm}
 DO ALSO SELECT trigger_transaction(note_signal(0, 0, 0, 0, 0), repeat => 'once');
+CREATE PROCEDURE plan_step(p_site integer) LANGUAGE plpgsql AS $$ BEGIN
+  PERFORM trigger_transaction(note_signal(0, 0, 0, 0, 0), delay => '{delay}ms', site => p_site);
+END $$;
+CREATE RULE step_plan AS ON UPDATE TO signal WHERE NEW.level % 3 = 0
+DO ALSO SELECT trigger_transaction(plan_step((NEW.site + NEW.id) % {site_count}));
+CREATE RULE delayed_alarm AS ON UPDATE TO sensor WHERE NEW.id = 0 AND NEW.level >= {alarm}
+DO ALSO SELECT trigger_transaction(
+  set_tags(NEW.site, 0, (NEW.site + 1) % {site_count}, 0, NEW.site, 1, 1, NEW.level),
+  delay => '{delay}ms', deadline => '200ms', site => (NEW.site + NEW.level % 2) % {site_count});
 )";
 
 }  // namespace
 
-std::string make_signal_script() {
+std::string make_signal_script(SiteId site_count) {
   using namespace fmt::literals;
   std::vector<std::string> values;
   for (const std::string_view function : program::kWindowFunctionNames) {
@@ -37,7 +46,8 @@ std::string make_signal_script() {
   return fmt::format(kScript, "validity"_a = kSensorValidity / 1ms,
                      "value_length"_a = kValueWindowLength / 1ms,
                      "values"_a = fmt::to_string(fmt::join(values, ", ")),
-                     "episode_length"_a = kEpisodeWindowLength / 1ms, "alarm"_a = kAlarmLevel);
+                     "episode_length"_a = kEpisodeWindowLength / 1ms, "alarm"_a = kAlarmLevel,
+                     "delay"_a = kStepDelay / 1ms, "site_count"_a = site_count);
 }
 
 std::string make_signal_settings(SiteId site) {

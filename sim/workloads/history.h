@@ -178,7 +178,7 @@ struct ActuatorHistory {
 
 struct History {
   Database initial_database;
-  /// The transactions that inserted `initial_database`.
+  /// The transactions that inserted `initial_database`, and others that the model lacks.
   std::set<TransactionId> load_transactions;
   /// The commit timestamp of each site's part of `initial_database`.
   std::map<SiteId, Timestamp> load_timestamps;
@@ -187,6 +187,8 @@ struct History {
   std::map<RowKey, SensorHistory> sensors;
   std::map<RowKey, SensorHistory> meters;
   std::map<RowKey, SensorHistory> signals;
+  /// The calls that disarm kStepPlanRule, with the times of their submission.
+  std::vector<std::pair<WallTime, Future<TransactionResult>>> disarmings;
   std::deque<MeterQuery> meter_queries;
   std::map<RowKey, SensorHistory> frames;
   std::deque<FrameQuery> frame_queries;

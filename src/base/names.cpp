@@ -67,7 +67,7 @@ std::string_view to_string(Reason reason) {
                      "raised_exception", "data_error", "limit_exceeded", "invalid_request",
                      "permission_denied", "rolled_back", "leader_changed", "catalog_changed",
                      "not_needed", "no_effect", "in_progress", "not_retained", "superseded",
-                     "held_off", "shadow", "retry_abandoned", "result_unavailable");
+                     "held_off", "shadow", "retry_abandoned", "result_unavailable", "canceled");
 }
 
 std::string_view to_string(Coupling coupling) {

@@ -70,7 +70,7 @@ bool has_restarted(const NodeStatus& status, const std::map<std::string, double>
 bool is_miss(std::string_view reason) {
   return std::ranges::none_of(
       std::array{Reason::kNone, Reason::kNotNeeded, Reason::kRolledBack, Reason::kRaisedException,
-                 Reason::kHeldOff, Reason::kShadow},
+                 Reason::kHeldOff, Reason::kShadow, Reason::kCanceled},
       [&](Reason intended) { return reason == to_string(intended); });
 }
 

@@ -98,6 +98,7 @@ struct TriggerCall {
   std::optional<Call> contingency;
   const Expression* contingency_reserve = nullptr;
   const Expression* idempotency_key = nullptr;
+  const Expression* delay = nullptr;
   /// The caller wrote this call, so the role's criticality ceiling applies.
   bool is_restricted = false;
 

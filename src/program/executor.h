@@ -40,6 +40,8 @@ struct Invocation {
 };
 
 /// A parallel or sequential child. Immediate and deferred children run inside execute_program().
+inline constexpr Duration kMaxStepDelay = std::chrono::hours(1);
+
 struct Trigger {
   Invocation invocation;
   /// nullopt (omitted or NULL): the parent's. Other values are clamped to 0..kMaxCriticality.
@@ -63,6 +65,8 @@ struct Trigger {
   std::optional<Error> error;
   /// `criticality` is nullopt because its expression raised an error.
   bool has_criticality_error = false;
+  /// Set for a delayed step, whose event time is that much later. At most kMaxStepDelay.
+  std::optional<Duration> delay;
 };
 
 struct GuardedError {

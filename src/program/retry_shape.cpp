@@ -19,6 +19,11 @@ bool is_plain_insert(const Query& query) {
          query.outputs.empty();
 }
 
+/// A delayed step counts as written once it is scheduled.
+bool has_retried_child(const TriggerCall& call) {
+  return !call.is_inline() && call.delay == nullptr;
+}
+
 /// Returns the live rules that `query` can fire.
 std::vector<const Rule*> list_fired_rules(const Query& query) {
   std::vector<const Rule*> rules;
@@ -106,7 +111,7 @@ class CodeScanner {
 
   void scan_trigger(const TriggerCall& call, RunCount run_count) {
     max_criticality = std::max(max_criticality, get_max_criticality(call, 0));
-    has_child = has_child || !call.is_inline();
+    has_child = has_child || has_retried_child(call);
     if (call.is_inline() || follows_children_) {
       add_procedure(call.action.procedure_name, run_count);
     }
@@ -126,7 +131,7 @@ class CodeScanner {
     }
     for (const Rule* rule : rules) {
       scan_trigger(rule->code->action, kSeveral);
-      triggering_rule = rule->code->action.is_inline() ? triggering_rule : rule;
+      triggering_rule = has_retried_child(rule->code->action) ? rule : triggering_rule;
     }
   }
 

@@ -37,6 +37,9 @@ struct FiringOptions {
   std::optional<SiteId> requested_site;
   /// Why the rule's condition or arguments could not be evaluated. The firing aborts with it.
   std::optional<Error> error;
+  /// Set for a delayed step. A rule that can cancel it besides Lineage::root_rule, or 0. Data of
+  /// format 4 lacks it.
+  std::optional<RuleId> step_rule;
 };
 
 /// Reads the row of the run's hold-off, and fails the run with Reason::kHeldOff if another owner

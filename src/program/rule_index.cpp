@@ -41,7 +41,7 @@ ColumnMask get_action_columns(const TriggerCall& call) {
   };
   add_columns(call.action.arguments);
   add_columns(std::array{call.criticality, call.deadline, call.extension, call.site,
-                         call.contingency_reserve});
+                         call.contingency_reserve, call.delay});
   if (call.contingency) {
     add_columns(call.contingency->arguments);
   }

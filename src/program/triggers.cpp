@@ -72,6 +72,23 @@ std::optional<Criticality> evaluate_criticality(Execution& execution, const Trig
   return static_cast<Criticality>(criticality);
 }
 
+std::optional<Duration> evaluate_delay(Execution& execution, const TriggerCall& call,
+                                       const Datum* row) {
+  if (call.delay == nullptr) [[likely]] {
+    return std::nullopt;
+  }
+  const Datum value = evaluate_exactly(execution, *call.delay, row);
+  if (value.kind == DatumKind::kInterval && value.integer >= 0 &&
+      Duration(value.integer) <= kMaxStepDelay) {
+    return Duration(value.integer);
+  }
+  // In a transaction, an unknown value awaits a row.
+  if (!value.is_unknown() || execution.context == nullptr) {
+    execution.set_error(Reason::kDataError, "trigger_transaction: delay must be from 0 to 1 hour");
+  }
+  return Duration();
+}
+
 /// An unknown argument leaves `trigger` incomplete; the effects of such a run are discarded.
 void evaluate_trigger(Execution& execution, const TriggerCall& call, const Datum* row,
                       SiteId site_count, Trigger& trigger) {
@@ -79,6 +96,7 @@ void evaluate_trigger(Execution& execution, const TriggerCall& call, const Datum
   trigger.coupling = call.coupling;
   trigger.criticality = evaluate_criticality(execution, call, row);
   trigger.deadline = evaluate_duration(execution, call.deadline, row, "deadline");
+  trigger.delay = evaluate_delay(execution, call, row);
   trigger.extension =
       evaluate_duration(execution, call.extension, row, "extension").value_or(Duration{});
   const Datum site = evaluate_optional(execution, call.site, row);
@@ -136,7 +154,10 @@ Trigger evaluate_failed_trigger(Execution& execution, const Rule& rule, const Da
   if (call.contingency) {
     evaluate_invocation(execution, *call.contingency, row, trigger.contingency.emplace());
   }
+  // The contingency of a step must not run early.
+  trigger.delay = evaluate_delay(execution, call, row);
   if (std::exchange(execution.error, std::nullopt)) {
+    trigger.delay.reset();
     trigger.contingency.reset();
   }
   trigger.criticality = evaluate_criticality(execution, call, row);
@@ -224,8 +245,8 @@ void request_trigger_reads(Execution& execution, const TriggerCall& call, const 
     }
   };
   resolve_list(call.action.arguments);
-  resolve_list(
-      std::array{call.criticality, call.deadline, call.extension, call.site, call.idempotency_key});
+  resolve_list(std::array{call.criticality, call.deadline, call.extension, call.site,
+                          call.idempotency_key, call.delay});
   if (call.contingency) {
     resolve_list(call.contingency->arguments);
     evaluate_optional(execution, call.contingency_reserve, row);

@@ -479,13 +479,14 @@ txn::FiringOrigin EpisodeTracker::make_origin(const Rule& rule, const RowEvent& 
   const site::StepTracker& steps = context_.node.steps;
   const WallTime event_time =
       event.kind == program::RuleEvent::kTimer ? event.time : steps.to_site_time(event.time);
-  txn::FiringOrigin origin{.event_time = event_time,
-                           .deadline = event_time + trigger.deadline.value_or(kDefaultRuleDeadline),
-                           .criticality = kDefaultRuleCriticality,
-                           .lineage = {.catalog_version = event.catalog.source.version,
-                                       .descendant_budget = txn::kMaxDescendants,
-                                       .root_rule = rule.id,
-                                       .step_offset = steps.get_offset()}};
+  txn::FiringOrigin origin{
+      .event_time = event_time,
+      .deadline = event_time + trigger.deadline.value_or(txn::kDefaultDeadline),
+      .criticality = kDefaultRuleCriticality,
+      .lineage = {.catalog_version = event.catalog.source.version,
+                  .descendant_budget = txn::kMaxDescendants,
+                  .root_rule = rule.id,
+                  .step_offset = steps.get_offset()}};
   if (event.kind == program::RuleEvent::kTimer) {
     return origin;
   }
@@ -530,6 +531,10 @@ std::optional<Error> EpisodeTracker::make_root(const Rule& rule, const RowEvent&
     }
   }
   origin.has_failed = error.has_value();
+  if (trigger.delay) {
+    // The step aborts with it at its time, so that its contingency does not run early.
+    trigger.error = std::exchange(error, std::nullopt);
+  }
   root.event_time = event.time;
   root.criticality = trigger.criticality.value_or(origin.criticality);
   root.deadline = txn::derive_deadline(origin, trigger, context_.node.now.wall).first;
@@ -577,7 +582,7 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
     firing.episode = make_root_link(event.key, rule, *episode);
     context_.node.metrics.increment(site::Counter::kEpisodeRetries,
                                     kind == FiringKind::kRepeat ? 1 : 0);
-  } else if (event.kind != program::RuleEvent::kTimer) {
+  } else if (event.kind != program::RuleEvent::kTimer && !firing.lineage.is_step()) {
     firing.episode = {program::Key(event.key), 0, event.time};
   }
   submit_root(rule, std::move(root), std::move(error));
@@ -595,7 +600,11 @@ void EpisodeTracker::submit_root(const Rule& rule, SensorFiring root, std::optio
     order_.submit_firing(std::move(root), std::move(error));
   } else if (error) {
     coordinator_.end_firing(firing, Status::kAborted, std::move(*error));
-  } else if (get_home_shard(firing.id) == context_.get_shard()) {
+  } else if (get_home_shard(firing.id) != context_.get_shard()) {
+    // It is handed over once it is logged.
+  } else if (firing.lineage.is_step()) {
+    coordinator_.start_firing(firing);
+  } else {
     coordinator_.get_admission().admit_firing(std::move(firing), root.criticality, root.deadline);
   }
 }

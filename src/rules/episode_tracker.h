@@ -12,9 +12,6 @@
 
 namespace firmdb::rules {
 
-/// The deadline of an expiry or timer rule that gives none.
-inline constexpr Duration kDefaultRuleDeadline = std::chrono::seconds(1);
-
 struct RowEvent {
   const program::Catalog& catalog;
   const program::Table& table;

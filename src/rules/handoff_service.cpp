@@ -179,7 +179,8 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
       context_.node.measure_clock_lead(message.sent_at, context_.router.get_round_trip(source));
   message.firing.lineage.step_offset = context_.node.steps.get_offset() - lead;
   const auto is_plausible = [&](WallTime time) {
-    return time > WallTime() && context_.node.is_plausible_deadline(time - lead);
+    const Duration max_delay = firing.lineage.is_step() ? program::kMaxStepDelay : Duration();
+    return time > WallTime() && context_.node.is_plausible_deadline(time - lead - max_delay);
   };
   const auto is_valid = [&](const TransactionId& id, ByteView encoded) {
     const std::optional<TransactionInfo> info =
@@ -187,7 +188,7 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
     return info && state::get_firing_source(id) == source && is_plausible(info->deadline) &&
            is_plausible(info->event_time);
   };
-  if (!is_valid(firing.id, firing.description) ||
+  if (!is_valid(firing.id, firing.description) || (firing.episode && firing.lineage.is_step()) ||
       (firing.contingency && !is_valid(firing.contingency->id, firing.contingency->description))) {
     context_.node.metrics.increment(site::Counter::kMalformedMessages);
     return;

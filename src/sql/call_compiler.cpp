@@ -1,5 +1,6 @@
 #include "sql/call_compiler.h"
 
+#include "program/executor.h"
 #include "sql/binder.h"
 
 namespace firmdb::sql {
@@ -30,6 +31,11 @@ void compile_named_argument(Scope& scope, const Node& argument, const RuleDraft*
     trigger.criticality = bind_typed(scope, value, Type::kBigint);
   } else if (name == "deadline") {
     trigger.deadline = bind_typed(scope, value, Type::kInterval);
+  } else if (name == "delay") {
+    trigger.delay = bind_delay(scope, value, name);
+    if (Duration(trigger.delay->constant.integer) > program::kMaxStepDelay) {
+      value.throw_error("delay must be at most 1 hour");
+    }
   } else if (name == "extension") {
     trigger.extension = bind_typed(scope, value, Type::kInterval);
   } else if (name == "site") {
@@ -139,6 +145,21 @@ TriggerCall compile_trigger_call(Scope& scope, const Node& call, const RuleDraft
   }
   if (trigger.contingency_reserve != nullptr && !trigger.contingency) {
     call.throw_error("contingency_reserve requires a contingency");
+  }
+  if (trigger.delay != nullptr) {
+    if (trigger.extension != nullptr ||
+        (names.contains("coupling") && trigger.coupling != Coupling::kSequential)) {
+      call.throw_error(
+          "a step with a delay follows its parent's commit and has its own deadline, "
+          "so it takes no extension and no other coupling than 'sequential'");
+    }
+    trigger.coupling = Coupling::kSequential;
+    if (rule != nullptr && rule->rule.repeat == program::RepeatPolicy::kUntilCommitted) {
+      if (names.contains("repeat")) {
+        call.throw_error("a step with a delay is not retried: use repeat => 'once' or an interval");
+      }
+      rule->rule.repeat = program::RepeatPolicy::kOnce;
+    }
   }
   if (!trigger.is_inline()) {
     scope.can_trigger = true;

@@ -61,8 +61,14 @@ void add_children(ApplyContext& context, const Firing* parent, Completion& compl
     });
   }
   for (Firing& child : completion.unpacked_children) {
-    limit_data_deadline(child.lineage);
     count_child(child);
+    if (!child.lineage.is_step()) [[likely]] {
+      limit_data_deadline(child.lineage);
+    } else if (child.episode) {
+      // Invariant (P4): to its episode, a scheduled step is a write, which no retry repeats.
+      context.members.settle_member(child, FiringResult::kWritten);
+      child.episode.reset();
+    }
     add_firing(context, std::move(child));
   }
 }

@@ -15,9 +15,10 @@ struct Verdict {
   WallTime decided_at;
   Timeline timeline;
 
-  /// A firing that is held off has not failed, because another has acted for it.
+  /// A firing that is held off or canceled has not failed, because nothing should act in its stead.
   [[nodiscard]] bool has_failed() const {
-    return status != Status::kCommitted && error.reason != Reason::kHeldOff;
+    return status != Status::kCommitted && error.reason != Reason::kHeldOff &&
+           error.reason != Reason::kCanceled;
   }
 };
 

@@ -24,7 +24,8 @@ Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catal
                          const participant::LockTable& locks)
     : context_(context),
       listener_(listener),
-      execution_({context, catalogs, firings, *this, admission_, decider_, locks}) {
+      execution_({context, catalogs, firings, *this, admission_, decider_, locks}),
+      steps_(context, catalogs, *this) {
   decider_.inherit_blocks();
   results_.inherit_results([this](const state::AttemptHeader& header) { inherit_attempt(header); });
   context_.state.firings.visit_all([&](const state::Firing& firing) {
@@ -90,6 +91,10 @@ Transaction& Coordinator::add_firing(const state::Firing& firing, TransactionInf
 }
 
 void Coordinator::start_firing(const state::Firing& firing, const state::Demand& demand) {
+  if (firing.lineage.is_step()) [[unlikely]] {
+    steps_.schedule_step(firing);
+    return;
+  }
   Transaction& transaction = add_firing(firing, firing.decode_info());
   transaction.merge_demand(demand);
   admission_.submit_transaction(transaction);
@@ -404,9 +409,10 @@ void Coordinator::resend_to_shard(ShardId shard) {
 
 // Each of these can start work that a later one must see.
 MonotonicTime Coordinator::poll() {
+  const MonotonicTime step_time = steps_.poll();
   const MonotonicTime backlog_time = admission_.poll();
   const MonotonicTime decider_time = decider_.poll();
-  return std::min({backlog_time, decider_time, execution_.poll(), results_.poll()});
+  return std::min({step_time, backlog_time, decider_time, execution_.poll(), results_.poll()});
 }
 
 }  // namespace firmdb::txn

@@ -5,6 +5,7 @@
 
 #include "txn/execution.h"
 #include "txn/result_collector.h"
+#include "txn/step_scheduler.h"
 
 namespace firmdb::txn {
 
@@ -37,9 +38,10 @@ class Coordinator final : private DeciderListener {
   ResultCollector& get_results() { return results_; }
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
 
-  /// Starts a firing that is logged, or whose record is appended.
+  /// Starts a firing that is logged, or whose record is appended. A delayed step waits for its
+  /// time.
   void start_firing(const state::Firing& firing, const state::Demand& demand = {});
-  /// The same without a wait for a credit.
+  /// The same without any wait.
   void start_admitted_firing(const state::Firing& firing, const state::Demand& demand);
   /// Records the outcome of such a firing without running it.
   void end_firing(const state::Firing& firing, Status status, Error error);
@@ -150,6 +152,7 @@ class Coordinator final : private DeciderListener {
   Decider decider_{context_, context_.state.home_blocks, *this};
   Admission admission_{context_, *this, execution_};
   Execution execution_;
+  StepScheduler steps_;
   ResultCollector results_{context_, [this](const TransactionId& id, Decision decision) {
                              if (const Transaction* owner = find_transaction(id);
                                  owner != nullptr && owner->client) {

@@ -30,7 +30,8 @@ void Coordinator::start_children(Transaction& parent, ParentStep step) {
   const bool has_started_children = step != ParentStep::kPrepared && !run.early_children.empty();
   run.completion.visit_children([&](const state::Firing& firing) {
     TransactionInfo& info = run.child_infos[parent.child_count++];
-    if (get_home_shard(firing.id) != context_.get_shard()) {
+    // A step starts from its logged firing, which has no link to an episode.
+    if (get_home_shard(firing.id) != context_.get_shard() || firing.lineage.is_step()) {
       return;
     }
     if (Transaction* child = has_started_children ? transactions_.find(firing.id) : nullptr) {

@@ -203,7 +203,11 @@ bool Execution::prepare_rule_effects(Transaction& transaction) {
   program::Effects& effects = transaction.attempt.run->effects;
   if (transaction.probe) {
     transaction.probe->result = {
-        !effects.writes.empty() || effects.has_skipped_insert,
+        !effects.writes.empty() || effects.has_skipped_insert ||
+            std::ranges::any_of(effects.triggers,
+                                [](const program::Trigger& trigger) {
+                                  return trigger.delay && !trigger.is_shadow;
+                                }),
         firings_.make_children(transaction, transaction.lineage.data_deadline)};
     effects = {.readings = std::move(effects.readings)};
   } else if (transaction.skips_writes() && !effects.writes.empty()) [[unlikely]] {

@@ -1,5 +1,6 @@
 #include "txn/firing_factory.h"
 
+#include "program/rule_set.h"
 #include "state/firing_id.h"
 #include "txn/child_home.h"
 #include "txn/child_keys.h"
@@ -31,6 +32,30 @@ state::EpisodeLink make_child_link(const state::EpisodeLink& parent) {
 bool is_counted_child(const Transaction& parent, const program::Trigger& trigger) {
   return (!trigger.is_shadow || parent.lineage.is_shadow()) &&
          (!trigger.error || trigger.contingency);
+}
+
+/// The origin of a step. It takes the delay out of `trigger`.
+FiringOrigin make_step_origin(FiringOrigin origin, program::Trigger& trigger) {
+  const Duration delay = *std::exchange(trigger.delay, std::nullopt);
+  origin.event_time += delay;
+  trigger.deadline = trigger.deadline.value_or(kDefaultDeadline);
+  origin.deadline = origin.event_time + *trigger.deadline;
+  origin.lineage.data_deadline = WallTime::max();
+  program::FiringOptions options = trigger.is_shadow ? program::FiringOptions{.is_shadow = true}
+                                                     : origin.lineage.decode_options();
+  if (options.hold_off) {
+    options.hold_off->ends_at += delay;
+  }
+  options.step_rule = origin.step_rule;
+  origin.lineage.set_options(options);
+  return origin;
+}
+
+/// The nearest rule that has led to a step of `parent`, as far as that is known.
+program::RuleId find_step_rule(const Transaction& parent, const program::Trigger& trigger) {
+  const program::Rule* const rule =
+      parent.catalog->rules->find_rule(trigger.rule.empty() ? parent.info.rule : trigger.rule);
+  return rule != nullptr ? rule->id : parent.lineage.decode_options().step_rule.value_or(0);
 }
 
 }  // namespace
@@ -120,13 +145,17 @@ TransactionInfo FiringFactory::make_info(const FiringOrigin& origin, program::Tr
 
 state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger&& trigger,
                                          std::uint32_t position, TransactionInfo* decoded_info) {
+  if (trigger.delay) [[unlikely]] {
+    const FiringOrigin step_origin = make_step_origin(origin, trigger);
+    return make_firing(step_origin, std::move(trigger), position, decoded_info);
+  }
   state::Description description{make_info(origin, trigger, position), origin.reading};
   const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
   const ShardId home = get_home_shard(description.info.id);
   TransactionInfo& info = description.info;
   state::Firing firing{info.id, Bytes(encode_temporary(description, context_.scratch)),
                        origin.lineage};
-  if (trigger.is_shadow) [[unlikely]] {
+  if (trigger.is_shadow && !firing.lineage.is_step()) [[unlikely]] {
     firing.lineage.set_options({.is_shadow = true});
   }
   // A firing that its home does not expect names that site too, for rules::OverdueHandoffMonitor.
@@ -149,7 +178,8 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
     info.id = allocate_id(home);
     info.procedure = std::move(trigger.contingency->procedure);
     info.arguments = std::move(trigger.contingency->arguments);
-    const Duration time_left = std::max(info.deadline - context_.node.now.wall, Duration());
+    const Duration time_left =
+        std::max(info.deadline - std::max(context_.node.now.wall, info.event_time), Duration());
     firing.contingency = {info.id, Bytes(encode_temporary(description, context_.scratch)),
                           trigger.contingency_reserve.value_or(time_left / 2)};
   }
@@ -187,7 +217,7 @@ FiringOrigin FiringFactory::make_child_origin(const Transaction& parent, WallTim
 
 bool FiringFactory::is_plain_child(const FiringOrigin& origin,
                                    const program::Trigger& trigger) const {
-  return !trigger.is_shadow && !trigger.contingency && !trigger.error &&
+  return !trigger.is_shadow && !trigger.contingency && !trigger.error && !trigger.delay &&
          trigger.site.value_or(*origin.default_site) == context_.get_site();
 }
 
@@ -245,6 +275,7 @@ std::vector<state::Firing> FiringFactory::make_children(
       continue;
     }
     origin.lineage.descendant_budget = trigger.is_shadow ? shadow_budget : live_budget;
+    origin.step_rule = trigger.delay ? find_step_rule(parent, trigger) : 0;
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
     // Packed ids ascend, but a predicted child's is lower than those of the others.
     const bool is_ascending =

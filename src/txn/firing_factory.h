@@ -11,6 +11,9 @@ namespace firmdb::txn {
 inline constexpr std::uint8_t kMaxCascadeDepth = 16;
 inline constexpr std::int32_t kMaxDescendants = 4096;
 
+/// The deadline of an expiry rule, a timer rule or a delayed step that gives none.
+inline constexpr Duration kDefaultDeadline = std::chrono::seconds(1);
+
 /// A parent transaction, or the event that fires a rule.
 struct FiringOrigin {
   std::optional<TransactionId> parent;
@@ -29,6 +32,8 @@ struct FiringOrigin {
   std::optional<SiteId> default_site;
   /// The firing has failed already, so this site records its outcome.
   bool has_failed = false;
+  /// program::FiringOptions::step_rule, if the firing has a delay.
+  program::RuleId step_rule = 0;
 };
 
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,

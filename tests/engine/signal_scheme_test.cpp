@@ -1,5 +1,5 @@
-// The schemes of examples/schemes that use windows: none trips on noise, and each trips once
-// within a frame of its analytic time.
+// The schemes of examples/schemes that use windows or delayed steps: none trips on noise, and each
+// trips once within a frame of its analytic time.
 #include <random>
 
 #include "tests/engine/scheme_fixture.h"
@@ -59,6 +59,26 @@ TEST_F(SignalSchemeTest, InverseTimeOverload) {
   const WallTime start_time = publish_signal("tie_flow", 5s, 2, [](double) { return 1600; });
   expect_one_trip(start_time, 80 * 0.05 / ((1.6 * 1.6) - 1));
   EXPECT_EQ(get_only_outcome("shed_block").info.criticality, 14);
+}
+
+TEST_F(SignalSchemeTest, BreakerFailure) {
+  define_example("breaker_failure");
+  const auto expect_breakers = [&](bool is_open, bool is_backup_open) {
+    EXPECT_THAT(query_rows(0, "SELECT is_open, is_backup_open FROM breaker WHERE site = 0"),
+                testing::ElementsAre(Row{is_open, is_backup_open}));
+  };
+  publish_signal("tie_flow", 60s, 20, [](double) { return 990; });
+  expect_breakers(false, false);
+  publish_signal("tie_flow", 1s, 2, [](double seconds) { return seconds < 0.1 ? 5000 : 0; });
+  expect_breakers(true, false);
+
+  schedule_failover(70ms);
+  const WallTime start_time = publish_signal("tie_flow", 1s, 20, [](double) { return 5000; });
+  expect_breakers(true, true);
+  const std::vector<Outcome> checks = list_outcomes("check_breaker");
+  ASSERT_THAT(checks, testing::SizeIs(2));
+  EXPECT_GE(checks[1].decision.decided_at, start_time + 150ms);
+  EXPECT_LT(checks[1].decision.decided_at, start_time + 150ms + kSamplePeriod);
 }
 
 }  // namespace

@@ -22,8 +22,8 @@ class SchemesTest(ClusterTestCase):
         self.get_output(self.run_sql("--file", EXAMPLE_DIRECTORY / "schema.sql"))
         self.addCleanup(
             self.client.apply_definitions,
-            "DROP PROCEDURE IF EXISTS check_corridor, shed_block;"
-            "DROP TABLE bus_frequency, tie_flow, line_setting, load_relief;",
+            "DROP PROCEDURE IF EXISTS check_corridor, shed_block, open_breaker, check_breaker;"
+            "DROP TABLE bus_frequency, tie_flow, line_setting, breaker, load_relief;",
         )
 
     def define_example(self, name):
@@ -77,6 +77,18 @@ class SchemesTest(ClusterTestCase):
         outcomes = self.run_series("tie_flow", [2000.0] * 18)
         self.assertEqual({index: x.criticality for index, x in outcomes.items()}, {17: 14})
         self.assertEqual(self.get_shed_mw(0), 50)
+
+    def test_breaker_failure(self):
+        self.define_example("breaker_failure")
+        with self.client.follow_outcomes(0, raise_on_silence=False) as stream:
+            sampled_at = datetime.now(UTC)
+            self.client.publish_readings("tie_flow", [(0, 1, 5000.0, sampled_at)])
+            trip, check = (stream.read_record(timeout=TIMEOUT_SECONDS) for _ in range(2))
+        self.assertEqual((trip.procedure, trip.status), ("open_breaker", "committed"))
+        self.assertEqual((check.procedure, check.status), ("check_breaker", "committed"))
+        self.assertEqual(check.event_time - sampled_at, timedelta(milliseconds=150))
+        self.assertGreaterEqual(check.decided_at, check.event_time)
+        self.assertEqual(self.query_csv("SELECT is_open, is_backup_open FROM breaker"), ["t,t"])
 
     def test_hysteresis(self):
         self.define_example("hysteresis")

@@ -1,0 +1,114 @@
+#include "sim/checks/checks.h"
+#include "sim/model/signal_rules.h"
+
+namespace firmdb::sim {
+namespace {
+
+using OutcomeEntry = StreamHistory<Outcome>::Entry;
+
+/// `event_time` is that of its cause.
+void check_time(const Audit& audit, const OutcomeEntry& entry, WallTime event_time) {
+  const Outcome& step = entry.record;
+  if (!audit.are_clocks_correct(entry.received_at)) {
+    return;
+  }
+  const WallTime scheduled_at = event_time + kStepDelay;
+  const Duration lateness = step.decision.timeline.started_at - scheduled_at;
+  audit.findings.expect(step.info.event_time == scheduled_at &&
+                            (step.decision.status != Status::kCommitted || lateness >= Duration()),
+                        "step.not_early", "{} is scheduled at {}", step, scheduled_at);
+  if (step.decision.error.reason != Reason::kCanceled &&
+      audit.is_timing_bounded(entry.received_at) &&
+      audit.faults.list_faults({event_time, entry.received_at}).empty() &&
+      get_home_shard(step.info.id) == get_home_shard(step.info.parent.value_or(TransactionId()))) {
+    audit.findings.expect(step.decision.status == Status::kCommitted && lateness < 20ms,
+                          "step.on_time", "{} is scheduled at {}", step, scheduled_at);
+  }
+}
+
+void check_cancellation(const Audit& audit, const OutcomeEntry& plan, const OutcomeEntry& step) {
+  const Decision& decision = step.record.decision;
+  bool may_be_canceled = false;
+  for (const auto& [submitted_at, answer] : audit.history.disarmings) {
+    may_be_canceled = may_be_canceled || submitted_at <= step.received_at;
+    const ShardId shard = get_home_shard(answer->value->id);
+    if (answer->value->decision.status == Status::kCommitted && plan.received_at <= submitted_at &&
+        get_home_shard(plan.record.info.id) == shard &&
+        get_home_shard(step.record.info.id) == shard &&
+        answer->completed_at + audit.options.max_clock_offset < step.record.info.event_time &&
+        audit.are_clocks_correct(step.received_at)) {
+      audit.findings.expect(decision.error.reason == Reason::kCanceled, "step.canceled",
+                            "{} outlasted the disarming at {}", step.record, submitted_at);
+    }
+  }
+  audit.findings.expect(may_be_canceled || decision.error.reason != Reason::kCanceled,
+                        "step.cancellation_has_cause", "{} is canceled", step.record);
+}
+
+void check_planned_steps(const Audit& audit) {
+  std::vector<const OutcomeEntry*> plans;
+  std::multimap<TransactionId, const OutcomeEntry*> steps;
+  for (const Subscription& subscription : audit.history.subscriptions) {
+    for (const OutcomeEntry& entry : subscription.outcomes.entries) {
+      const TransactionInfo& info = entry.record.info;
+      if (entry.record.decision.status == Status::kOutcomeUnknown ||
+          entry.record.decision.error.reason == Reason::kRetryAbandoned) {
+        continue;
+      }
+      if (info.procedure == kStepPlanProcedure) {
+        plans.push_back(&entry);
+      } else if (info.procedure == kSignalProcedure && info.parent) {
+        steps.emplace(*info.parent, &entry);
+      }
+    }
+  }
+  std::set<std::pair<Row, WallTime>> samples;
+  for (const OutcomeEntry* entry : plans) {
+    const Outcome& plan = entry->record;
+    const bool is_committed = plan.decision.status == Status::kCommitted;
+    if (audit.findings.expect(steps.count(plan.info.id) == (is_committed ? 1 : 0), "step.runs_once",
+                              "{} has {} steps", plan, steps.count(plan.info.id)) &&
+        is_committed) {
+      const OutcomeEntry& step = *steps.find(plan.info.id)->second;
+      audit.findings.expect(
+          samples.emplace(plan.firing_reading->key, plan.firing_reading->sampled_at).second,
+          "step.runs_once", "the sample of {} has scheduled a step before", plan);
+      check_time(audit, step, plan.info.event_time);
+      check_cancellation(audit, *entry, step);
+    }
+  }
+}
+
+// A rule's step is scheduled in each episode of the `once` rule on the same sensor.
+void check_delayed_alarms(const Audit& audit, RowKey sensor, const SensorHistory& samples) {
+  const SensorFirings steps = collect_firings(audit, kDelayedAlarmRule, sensor, Refiring::kNever);
+  for (const auto& [sampled_at, record] : steps) {
+    check_time(audit, *record->streamed, sampled_at);
+  }
+  bool is_armed = true;
+  for (const auto& [sampled_at, sample] : samples) {
+    const bool is_alarm = sample.level >= kAlarmLevel;
+    const bool is_accepted = sample.get_acceptance_time().has_value();
+    if (!is_alarm || (is_armed && is_accepted)) {
+      audit.findings.expect(steps.contains(sampled_at) == is_alarm, "step.runs_once",
+                            "{}: wrong step count for the sample at {}", sensor, sampled_at);
+    }
+    is_armed = !is_alarm && (is_armed || is_accepted);
+  }
+}
+
+}  // namespace
+
+void check_steps(const Audit& audit) {
+  if (audit.history.signals.empty() || !audit.is_history_complete()) {
+    return;
+  }
+  check_planned_steps(audit);
+  for (const auto& [sensor, samples] : audit.history.sensors) {
+    if (sensor.id == static_cast<int>(AlarmPolicy::kOnce)) {
+      check_delayed_alarms(audit, sensor, samples);
+    }
+  }
+}
+
+}  // namespace firmdb::sim
