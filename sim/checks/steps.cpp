@@ -31,6 +31,9 @@ void check_cancellation(const Audit& audit, const OutcomeEntry& plan, const Outc
   bool may_be_canceled = false;
   for (const auto& [submitted_at, answer] : audit.history.disarmings) {
     may_be_canceled = may_be_canceled || submitted_at <= step.received_at;
+    if (!answer->value) {
+      continue;
+    }
     const ShardId shard = get_home_shard(answer->value->id);
     if (answer->value->decision.status == Status::kCommitted && plan.received_at <= submitted_at &&
         get_home_shard(plan.record.info.id) == shard &&

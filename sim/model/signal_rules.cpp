@@ -37,6 +37,7 @@ DO ALSO SELECT trigger_transaction(
 std::string make_signal_script(SiteId site_count) {
   using namespace fmt::literals;
   std::vector<std::string> values;
+  values.reserve(program::kWindowFunctionNames.size());
   for (const std::string_view function : program::kWindowFunctionNames) {
     values.push_back(fmt::format(
         "{}(NEW.level * (SELECT scale FROM signal_setting WHERE site = NEW.site AND id = NEW.id), "
@@ -52,6 +53,7 @@ std::string make_signal_script(SiteId site_count) {
 
 std::string make_signal_settings(SiteId site) {
   std::vector<std::string> rows;
+  rows.reserve(kSignalsPerSite);
   for (std::int64_t id = 0; id < kSignalsPerSite; ++id) {
     rows.push_back(fmt::format("({}, {}, {})", site, id, get_signal_scale(id)));
   }

@@ -126,7 +126,6 @@ const Expression* add_lookup(Scope& scope, const Node& select, const RowSource& 
   ExpressionList conjuncts;
   collect_conjuncts(bind_typed(scope, select["whereClause"], Type::kBoolean), conjuncts);
   SettingLookup lookup{table.id, {}, first_cell, static_cast<std::uint32_t>(table.columns.size())};
-  const Expression* site = nullptr;
   for (const program::ColumnIndex column : table.primary_key) {
     const Expression* const value = take_key_value(rule, conjuncts, first_cell + column);
     if (value == nullptr) {
@@ -136,12 +135,13 @@ const Expression* add_lookup(Scope& scope, const Node& select, const RowSource& 
     }
     primary_key.push_back(value);
     lookup.depends_on_sample = lookup.depends_on_sample || rule.depends_on_sample(*value);
-    if (column == table.site_column) {
-      site = value;
-    } else {
+    if (column != table.site_column) {
       lookup.key_values.push_back(value);
     }
   }
+  const Expression* const site =
+      primary_key[std::ranges::find(table.primary_key, table.site_column) -
+                  table.primary_key.begin()];
   check_locality(scope, select, table, *site, lookup.key_values);
   rule.inputs.lookups.push_back(std::move(lookup));
   const Expression* const site_cell = make_column(scope, table.columns[table.site_column].type,

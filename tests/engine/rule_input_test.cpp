@@ -132,6 +132,7 @@ TEST_F(RuleInputTest, SkippedFiringsOfAStormHideNoWindow) {
       "'1us');");
   define_rule("window_avg(NEW.mw, '10ms') > 1000", "shed_block(0, 50), criticality => 15");
   constexpr int kLineCount = 4000;
+  faults.slow_cpus(cluster.list_replicas(0), 10us, 10s);
   for (int frame = 0; frame < 8; ++frame) {
     std::vector<Row> rows;
     for (int line = 1; line <= kLineCount; ++line) {
