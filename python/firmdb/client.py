@@ -9,7 +9,7 @@ from typing import Self
 
 from firmdb import _native
 from firmdb.errors import InvalidRequestError
-from firmdb.records import Change, Outcome, PublishResult, Result, Row, Value
+from firmdb.records import Argument, Change, Outcome, PublishResult, Result, Row, Value
 from firmdb.stream import Stream
 from firmdb.transaction import Transaction
 
@@ -82,7 +82,7 @@ class Client:
     def call_procedure(
         self,
         procedure: str,
-        arguments: Sequence[Value] = (),
+        arguments: Sequence[Argument] = (),
         *,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         criticality: int = 0,
@@ -96,7 +96,7 @@ class Client:
     def execute_sql(
         self,
         statement: str,
-        parameters: Sequence[Value] = (),
+        parameters: Sequence[Argument] = (),
         *,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         criticality: int = 0,

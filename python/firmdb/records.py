@@ -2,9 +2,11 @@
 
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 Value: TypeAlias = bool | int | float | str | datetime | timedelta | None
+# A list is an array. Its element type is open, because list is invariant.
+Argument: TypeAlias = Value | list[Any]
 Row: TypeAlias = tuple[Value, ...]
 Status: TypeAlias = Literal["committed", "aborted", "refused", "outcome_unknown"]
 

@@ -7,7 +7,7 @@ from typing import Self
 
 from firmdb import _native
 from firmdb.errors import Error, InvalidRequestError, OutcomeUnknownError
-from firmdb.records import Result, Value
+from firmdb.records import Argument, Result
 
 
 class Transaction:
@@ -21,7 +21,7 @@ class Transaction:
         # Set by the commit: the sites that were skipped, or have not confirmed a rule's arming.
         self.skipped_sites: tuple[int, ...] = ()
 
-    def execute_sql(self, statement: str, parameters: Sequence[Value] = ()) -> Result:
+    def execute_sql(self, statement: str, parameters: Sequence[Argument] = ()) -> Result:
         """Run one statement with parameters $1, $2, ... A firmdb.Error aborts the transaction."""
         if native := self._native:
             return native.execute_sql(statement, parameters)

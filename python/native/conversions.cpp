@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "program/arrays.h"
+
 namespace firmdb::python {
 namespace {
 
@@ -206,11 +208,12 @@ std::optional<std::string> format_id(std::optional<TransactionId> id) {
   return id ? std::optional(to_string(*id)) : std::nullopt;
 }
 
-}  // namespace
+Value to_argument(py::handle object) {
+  return py::isinstance<py::list>(object) ? program::format_array(to_row(object))
+                                          : to_value(object);
+}
 
-void initialize_conversions() { get_constants(); }
-
-Row to_row(py::handle values) {
+Row convert_values(py::handle values, Value (*convert)(py::handle)) {
   if (py::isinstance<py::str>(values) || py::isinstance<py::bytes>(values) ||
       py::isinstance<py::dict>(values) || PyAnySet_Check(values.ptr())) {
     throw py::type_error(
@@ -219,10 +222,18 @@ Row to_row(py::handle values) {
   Row row;
   row.reserve(py::len_hint(values));
   for (const py::handle value : values) {
-    row.push_back(to_value(value));
+    row.push_back(convert(value));
   }
   return row;
 }
+
+}  // namespace
+
+void initialize_conversions() { get_constants(); }
+
+Row to_row(py::handle values) { return convert_values(values, to_value); }
+
+Row to_arguments(py::handle values) { return convert_values(values, to_argument); }
 
 std::vector<Row> to_rows(py::handle rows) {
   std::vector<Row> converted;

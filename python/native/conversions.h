@@ -14,6 +14,8 @@ void initialize_conversions();
 
 /// Raise TypeError, ValueError or OverflowError for what FirmDB cannot store.
 Row to_row(py::handle values);
+/// A list among `values` becomes the literal of an array.
+Row to_arguments(py::handle values);
 std::vector<Row> to_rows(py::handle rows);
 Duration to_duration(double seconds);
 

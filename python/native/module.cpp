@@ -180,7 +180,8 @@ template <auto kMethod>
 py::object run_transaction(const ClientPointer& client, std::string text, py::handle arguments,
                            const TransactionOptions& options) {
   return get_committed_result(invoke_without_gil(kMethod, BlockingClient(use_client(client)),
-                                                 std::move(text), to_row(arguments), options));
+                                                 std::move(text), to_arguments(arguments),
+                                                 options));
 }
 
 std::vector<std::string> apply_definitions(const ClientPointer& client, std::string script) {
@@ -253,7 +254,7 @@ void bind_transaction(py::module_& module) {
            [](Self& self, std::string statement, py::handle parameters) {
              const TransactionId id = self.invoke_method(&Transaction::get_id);
              const auto result = self.invoke_method(&Transaction::execute_statement,
-                                                    std::move(statement), to_row(parameters));
+                                                    std::move(statement), to_arguments(parameters));
              if (std::holds_alternative<Error>(result)) {
                const Decision decision = self.invoke_method(&Transaction::rollback);
                throw decision.status == Status::kCommitted ? SqlError(std::get<Error>(result))

@@ -155,8 +155,8 @@ Rows list_procedures(const std::string& query, const Catalog& catalog) {
   for (const auto& procedure : catalog.procedures) {
     if (matches_pattern(query, "p.proname", procedure->name)) {
       std::vector<std::string_view> types;
-      std::ranges::transform(procedure->parameter_types, std::back_inserter(types),
-                             program::get_type_name);
+      std::ranges::transform(procedure->code->parameters, std::back_inserter(types),
+                             program::get_type_name, &program::Parameter::type);
       rows.push_back(
           {"public"s, procedure->name, Null{}, fmt::to_string(fmt::join(types, ", ")), "proc"s});
     }

@@ -10,6 +10,7 @@
 #include <array>
 #include <bit>
 
+#include "program/arrays.h"
 #include "program/timestamp_parser.h"
 #include "program/value_text.h"
 #include "session/pg_catalog_query.h"
@@ -190,6 +191,33 @@ Value parse_local_time(std::string_view text, Oid oid, absl::TimeZone zone) {
                 : parse_text(Type::kTimestamp, text, zone);
 }
 
+/// The array types of those in kWireTypes.
+constexpr auto kArrayOids = std::to_array<Oid>(
+    {1000, 1005, 1007, 1016, 1021, 1022, 1009, 1003, 1014, 1015, 1115, 1182, 1185, 1187, 1231});
+
+/// Returns the literal of a binary array.
+std::string decode_array(std::string_view bytes, absl::TimeZone zone) {
+  MessageReader reader(bytes);
+  const auto dimension_count = reader.read_integer<std::uint32_t>();
+  reader.read_integer<std::uint32_t>();  // Whether it has a NULL.
+  const auto element_oid = reader.read_integer<Oid>();
+  if (dimension_count > 1 || element_oid == 0 || std::ranges::count(kArrayOids, element_oid) > 0) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "an array has only one dimension");
+  }
+  Row elements;
+  const std::uint32_t count = dimension_count > 0 ? reader.read_integer<std::uint32_t>() : 0;
+  if (dimension_count > 0 && reader.read_integer<std::int32_t>() != 1) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "the first subscript of an array must be 1");
+  }
+  while (elements.size() < count) {
+    const std::optional<std::string_view> field = reader.read_field();
+    elements.push_back(
+        !field ? Null{}
+               : decode_parameter(*field, Format::kBinary, element_oid, Type::kText, zone));
+  }
+  return program::format_array(elements);
+}
+
 }  // namespace
 
 Oid get_type_oid(Type type) { return get_wire_type(type).oid; }
@@ -238,6 +266,9 @@ Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid, 
   }
   if (format == Format::kText) {
     return parse_text(has_fixed_size ? wire_type->type : inferred_type, bytes, zone);
+  }
+  if (std::ranges::count(kArrayOids, oid) > 0) {
+    return decode_array(bytes, zone);
   }
   if (!is_known) {
     throw SqlError(sqlstate::kFeatureNotSupported,

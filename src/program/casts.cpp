@@ -1,5 +1,6 @@
 #include <cmath>
 
+#include "program/arrays.h"
 #include "program/numeric.h"
 #include "program/operators.h"
 #include "program/utf8.h"
@@ -59,6 +60,9 @@ bool is_lossless_cast(Datum value, Type type) {
 }  // namespace
 
 Datum cast_datum(Execution& execution, Datum value, Type type) {
+  if (is_array_type(type)) [[unlikely]] {
+    return cast_to_array(execution, value.get_text(), type);
+  }
   if (value.kind == get_datum_kind(type)) {
     const bool is_valid =
         type == Type::kDouble || type == Type::kText || is_in_range(type, value.integer);

@@ -139,7 +139,7 @@ struct RequiredPrivilege {
 
 struct Parameter {
   std::string name;
-  /// May be numeric, unlike Program::parameter_types.
+  /// May be numeric or an array, unlike Program::parameter_types.
   Type type = Type::kText;
   /// Nothing in the statement gives its type, so a number would be compared as text.
   bool rejects_other_types = false;

@@ -32,7 +32,7 @@ Datum to_operand(double value, Type type) {
 }
 
 bool has_node_value(const Expression* expression) {
-  return expression->type != Type::kText && expression->type != kNumericType;
+  return expression->type != Type::kText && expression->type < kNumericType;
 }
 
 }  // namespace

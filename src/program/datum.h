@@ -15,6 +15,23 @@ struct Symbol;
 /// see double precision instead.
 inline constexpr Type kNumericType{static_cast<std::uint8_t>(Type::kMaxValue) + 1};
 
+/// The types of arrays follow it, in the order of their element types: arrays.h. They are never
+/// stored either, and clients see text.
+inline bool is_array_type(Type type) { return type > kNumericType; }
+inline Type get_array_type(Type element_type) {
+  return static_cast<Type>(static_cast<int>(kNumericType) + 1 + static_cast<int>(element_type));
+}
+inline Type get_element_type(Type array_type) {
+  return static_cast<Type>(static_cast<int>(array_type) - static_cast<int>(kNumericType) - 1);
+}
+
+inline Type get_client_type(Type type) {
+  if (is_array_type(type)) {
+    return Type::kText;
+  }
+  return type == kNumericType ? Type::kDouble : type;
+}
+
 /// The kinds up to kInterval have the indexes of the alternatives of Value.
 enum class DatumKind : std::uint32_t {
   kNull,
@@ -79,7 +96,7 @@ inline DatumKind get_datum_kind(Type type) {
   using enum DatumKind;
   static constexpr DatumKind kKinds[] = {kBoolean, kInteger,   kInteger,  kInteger, kDouble,
                                          kText,    kTimestamp, kInterval, kNumeric};
-  return kKinds[static_cast<std::size_t>(type)];
+  return is_array_type(type) ? kText : kKinds[static_cast<std::size_t>(type)];
 }
 
 /// Whether `type` can hold Datum::integer `value`. Timestamps span the years 1 to 9999.

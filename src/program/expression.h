@@ -51,6 +51,15 @@ enum class Operation : std::uint8_t {
   kAccumulate,
   /// The same for two results of kMoments.
   kMergeMoments,
+  /// The state of array_agg() for one value, the concatenation of two states, and the array of one.
+  kArrayItem,
+  kAppendItems,
+  kArrayOfItems,
+  /// The first operand of these is an array: arrays.h.
+  kConcatenateArrays,
+  kArrayContains,
+  kCardinality,
+  kSubscript,
 
   // The rest yield NULL if an operand is NULL.
   kNot,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "program/arrays.h"
 #include "program/evaluator.h"
 #include "program/history_scan.h"
 #include "program/key.h"
@@ -245,12 +246,64 @@ std::optional<SampleFilter> evaluate_sample_filter(Execution& execution, const S
                     time.is_null() ? WallTime::min() : WallTime(Duration(time.integer))};
 }
 
+/// Appends the reads of a `pattern` without arrays. Returns false if they are unknown.
+[[gnu::always_inline]] inline bool plan_pattern(Execution& execution, const Scan& scan,
+                                                const KeyPattern& pattern,
+                                                const SampleFilter& sample_filter, ReadPlan& plan) {
+  ReadRequest& request = plan.emplace_back().request;
+  request.is_for_update = scan.is_for_update;
+  request.is_optional = scan.skips_unreachable_sites;
+  request.sample_filter = sample_filter;
+  KeyStatus status = evaluate_range(execution, *scan.table, pattern, request.range);
+  if (status == KeyStatus::kValid && pattern.site == nullptr) {
+    status = assign_site_range(execution, pattern, plan);
+  } else if (status == KeyStatus::kValid) {
+    plan.back().is_named = request.range.is_point();
+    status = evaluate_site(execution, scan, pattern, plan.back().is_named, request.site);
+  }
+  if (status == KeyStatus::kUnknown || !execution.charge_steps(1)) {
+    return false;
+  }
+  if (status == KeyStatus::kMatchesNothing) {
+    plan.pop_back();
+  }
+  return true;
+}
+
+/// The same for each combination of the elements of the arrays in `pattern`.
+bool plan_combinations(Execution& execution, const Scan& scan, KeyPattern pattern,
+                       const SampleFilter& sample_filter, ReadPlan& plan) {
+  if (!pattern.has_array()) {
+    execution.check_memory(plan.size() * sizeof(PlannedRead));
+    return plan_pattern(execution, scan, pattern, sample_filter, plan);
+  }
+  const auto is_array = [](const Expression* value) { return is_array_type(value->type); };
+  const Expression*& value = pattern.site != nullptr && is_array(pattern.site)
+                                 ? pattern.site
+                                 : *std::ranges::find_if(pattern.prefix, is_array);
+  const Datum array = evaluate_exactly(execution, *value);
+  if (array.is_unknown()) {
+    return false;
+  }
+  Expression element{.type = get_element_type(value->type)};
+  const std::span elements = list_elements(execution, array, value->type);
+  value = &element;
+  for (const Datum constant : elements) {
+    element.constant = constant;
+    if (execution.error || !plan_combinations(execution, scan, pattern, sample_filter, plan)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 bool has_converted_key(const Scan& scan) {
   return std::ranges::any_of(scan.patterns, [&](const KeyPattern& pattern) {
     std::size_t index = 0;
-    return (pattern.site != nullptr && is_converted(*pattern.site, Type::kBigint)) ||
+    return pattern.has_array() ||
+           (pattern.site != nullptr && is_converted(*pattern.site, Type::kBigint)) ||
            std::ranges::any_of(pattern.prefix, [&](const Expression* value) {
              return is_converted(*value, get_key_type(*scan.table, index++));
            });
@@ -311,22 +364,9 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
     return true;
   }
   for (const KeyPattern& pattern : scan.patterns) {
-    ReadRequest& request = plan.emplace_back().request;
-    request.is_for_update = scan.is_for_update;
-    request.is_optional = scan.skips_unreachable_sites;
-    request.sample_filter = *sample_filter;
-    KeyStatus status = evaluate_range(execution, *scan.table, pattern, request.range);
-    if (status == KeyStatus::kValid && pattern.site == nullptr) {
-      status = assign_site_range(execution, pattern, plan);
-    } else if (status == KeyStatus::kValid) {
-      plan.back().is_named = request.range.is_point();
-      status = evaluate_site(execution, scan, pattern, plan.back().is_named, request.site);
-    }
-    if (status == KeyStatus::kUnknown || !execution.charge_steps(1)) {
+    if (!(pattern.has_array() ? plan_combinations(execution, scan, pattern, *sample_filter, plan)
+                              : plan_pattern(execution, scan, pattern, *sample_filter, plan))) {
       return false;
-    }
-    if (status == KeyStatus::kMatchesNothing) {
-      plan.pop_back();
     }
   }
   if (plan.size() > 1) {

@@ -33,7 +33,8 @@ bool names_rows(const Scan& scan);
 /// order. Returns nullopt if a key is unknown.
 std::optional<std::span<const NamedRow>> list_named_rows(Execution& execution, const Scan& scan);
 
-/// Whether `scan` equates an integer key column with a numeric or a double.
+/// Whether `scan` equates an integer key column with a numeric or a double, or has an array of
+/// keys.
 bool has_converted_key(const Scan& scan);
 
 /// Fills `plan` with disjoint requests, sorted by site and key, followed by the covered ones.

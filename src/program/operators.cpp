@@ -1,5 +1,6 @@
 #include "program/operators.h"
 
+#include "program/arrays.h"
 #include "program/double_rank.h"
 #include "program/moments.h"
 #include "program/symbol.h"
@@ -30,6 +31,9 @@ Datum apply_operator(Execution& execution, Operation operation, Type type, Datum
                      Datum right) {
   if (!left.is_known() || !right.is_known()) {
     return apply_symbolic_operator(execution, operation, type, left, right);
+  }
+  if (operation >= Operation::kArrayItem && operation <= Operation::kSubscript) [[unlikely]] {
+    return apply_array_operator(execution, operation, type, left, right);
   }
   if (left.is_null() || right.is_null()) {
     return apply_to_null(operation, left, right);

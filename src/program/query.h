@@ -29,6 +29,13 @@ struct KeyPattern {
   KeyBound upper;
 
   bool operator==(const KeyPattern&) const = default;
+
+  /// `site` and the values of `prefix` may be arrays. It then stands for each of their
+  /// combinations.
+  [[nodiscard]] bool has_array() const {
+    const auto is_array = [](const Expression* value) { return is_array_type(value->type); };
+    return (site != nullptr && is_array(site)) || std::ranges::any_of(prefix, is_array);
+  }
 };
 
 /// The conditions on the time column of a history relation.
@@ -145,6 +152,8 @@ struct Query {
   /// A row that is not read needs a guard that it exists: INTO STRICT, or a reported row count.
   bool requires_rows = false;
 
+  /// Without a table: an input row has one element of each, and then its number from 1.
+  ExpressionList unnested_arrays;
   /// In the order of execution, after `scan`.
   std::vector<Join> joins;
   /// An input row has the columns of all tables in FROM. Those of `scan` start at `first_cell`.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "program/arrays.h"
 #include "program/evaluator.h"
 #include "program/grouping.h"
 #include "program/intents.h"
@@ -87,6 +88,28 @@ void limit_reads(Execution& execution, std::size_t row_limit, ReadPlan& plan) {
   }
 }
 
+[[gnu::noinline]] bool unnest_arrays(Execution& execution, const ExpressionList& arrays,
+                                     RowList& rows) {
+  for (std::size_t column = 0; column < arrays.size(); ++column) {
+    const Datum array = evaluate_exactly(execution, *arrays[column]);
+    if (array.is_unknown()) {
+      return false;
+    }
+    std::size_t index = 0;
+    for (const Datum element : list_elements(execution, array, arrays[column]->type)) {
+      if (index == rows.size()) {
+        rows.push_back({execution.arena.allocate_array<Datum>(arrays.size() + 1)});
+        rows.back().cells[arrays.size()] = make_integer(std::ssize(rows));
+      }
+      rows[index++].cells[column] = element;
+      if (!execution.charge_steps(0)) {
+        return false;
+      }
+    }
+  }
+  return !execution.error;
+}
+
 /// A lazy query reads nothing, and the trace of a template records its plan.
 bool can_fetch_named_rows(const Execution& execution, const Query& query, bool is_lazy) {
   return query.scan.names_rows && !is_lazy && execution.recorder == nullptr;
@@ -96,6 +119,9 @@ bool can_fetch_named_rows(const Execution& execution, const Query& query, bool i
 /// suffice.
 bool collect_rows(Execution& execution, const Query& query, bool is_lazy, std::size_t row_limit,
                   QueryResult& result) {
+  if (!query.unnested_arrays.empty()) [[unlikely]] {
+    return unnest_arrays(execution, query.unnested_arrays, result.rows);
+  }
   if (query.scan.table == nullptr) {
     const Datum passes = evaluate_filter(execution, query.scan.filter, nullptr);
     result.rows.resize(passes.is_boolean(true) ? 1 : 0);

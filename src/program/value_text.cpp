@@ -110,7 +110,15 @@ std::string_view get_type_name(Type type) {
                                                 "text",
                                                 "timestamp with time zone",
                                                 "interval",
-                                                "numeric"};
+                                                "numeric",
+                                                "boolean[]",
+                                                "smallint[]",
+                                                "integer[]",
+                                                "bigint[]",
+                                                "double precision[]",
+                                                "text[]",
+                                                "timestamp with time zone[]",
+                                                "interval[]"};
   return kNames[static_cast<std::size_t>(type)];
 }
 

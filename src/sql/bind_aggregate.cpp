@@ -1,4 +1,5 @@
 #include "program/value_text.h"
+#include "sql/bind_array.h"
 #include "sql/binder.h"
 #include "sql/compile_limits.h"
 
@@ -9,6 +10,8 @@ namespace {
 struct AggregateInput {
   const Expression* value = nullptr;
   bool is_distinct = false;
+  /// The result of array_agg().
+  Type array_type = Type::kText;
 };
 
 /// Returns a reference to the aggregate's cell in the row of a group.
@@ -83,6 +86,10 @@ AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name)
                            {coerce_expression(scope, arguments.front(), Type::kDouble),
                             coerce_expression(scope, arguments.back(), Type::kDouble)})
           : resolve_untyped(scope, arguments.front());
+  Type array_type = Type::kText;
+  if (name == "array_agg") {
+    std::tie(value, array_type) = make_array_item(scope, value);
+  }
   if (filter != nullptr) {
     value = make_operation(scope, Operation::kCase, value->type,
                            {filter, value, make_constant(scope, value->type, {}, 0)});
@@ -90,7 +97,7 @@ AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name)
   if (value->columns == 0 && has_outer_value(value)) {
     node.throw_unsupported("an aggregate in a subquery over only the columns of an outer query");
   }
-  return {value, static_cast<bool>(node["agg_distinct"])};
+  return {value, static_cast<bool>(node["agg_distinct"]), array_type};
 }
 
 }  // namespace
@@ -99,7 +106,7 @@ const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
   const std::string_view name = node["funcname"].get_name();
   const std::optional<Operation> moments_result = find_moments_result(name);
   if (name != "count" && name != "sum" && name != "min" && name != "max" && name != "avg" &&
-      !moments_result) {
+      name != "array_agg" && !moments_result) {
     return nullptr;
   }
   if (scope.aggregating_query == nullptr) {
@@ -115,7 +122,13 @@ const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
         scope, *moments_result, Type::kDouble,
         {add_aggregate(scope, input, {Operation::kMergeMoments, {}, Type::kText, argument})});
   }
+  if (name == "array_agg") {
+    return make_operation(
+        scope, Operation::kArrayOfItems, input.array_type,
+        {add_aggregate(scope, input, {Operation::kAppendItems, {}, Type::kText, argument})});
+  }
   if (name == "min" || name == "max") {
+    check_ordered_type(argument->type, node.get_position());
     const Operation operation = name == "min" ? Operation::kLeast : Operation::kGreatest;
     Expression* const extremum =
         add_aggregate(scope, input, {operation, {}, argument->type, argument});

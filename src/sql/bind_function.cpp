@@ -2,6 +2,7 @@
 
 #include "program/trigonometry.h"
 #include "program/value_text.h"
+#include "sql/bind_array.h"
 #include "sql/bind_rule_input.h"
 #include "sql/binder.h"
 
@@ -84,6 +85,10 @@ const Expression* try_bind_polymorphic(Scope& scope, const Node& node, std::stri
                           {coerce_expression(scope, arguments[0], Type::kDouble),
                            make_constant(scope, Type::kInteger, program::make_integer(*index), 0)});
   }
+  if (name == "cardinality" && arguments.size() == 1) {
+    return make_operation(scope, kCardinality, Type::kInteger,
+                          {require_array(scope, arguments[0], Type::kText)});
+  }
   if (name == "abs" && arguments.size() == 1) {
     const Type type =
         program::is_number_type(arguments[0]->type) ? arguments[0]->type : Type::kDouble;
@@ -139,6 +144,9 @@ const Expression* bind_function(Scope& scope, const Node& node) {
   }
   if (name == "is_fresh" || name == "is_reachable" || name == "last_known") {
     node.throw_error("{}() must be joined to the rest of a WHERE clause by AND", name);
+  }
+  if (name == "unnest") {
+    node.throw_error("unnest() must be in FROM, or the only expression of a SELECT without FROM");
   }
   if (const Expression* aggregate = try_bind_aggregate(scope, node)) {
     return aggregate;

@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "program/value_text.h"
+#include "sql/bind_array.h"
 #include "sql/binder.h"
 
 namespace firmdb::sql {
@@ -96,9 +97,12 @@ const Expression* try_make_uniform(Scope& scope, Operation operation, Expression
   const Type right = operands[operands[1]->is_untyped ? 0 : 1]->type;
   const bool are_numbers = is_number_type(left) && is_number_type(right);
   if (operation == kLess || operation == kLessOrEqual) {
+    check_ordered_type(left, operands[0]->position);
     round_constant_bound(scope, operation, operands);
   }
-  if (operation <= kLessOrEqual && (are_numbers || left == right)) {
+  if (operation <= kLessOrEqual &&
+      (are_numbers || left == right ||
+       (program::is_array_type(left) && program::is_array_type(right)))) {
     unify_types(scope, operands);
     return make_operation(scope, operation, Type::kBoolean, std::move(operands));
   }
@@ -124,6 +128,10 @@ const Expression* try_make_uniform(Scope& scope, Operation operation, Expression
 
 const Expression* try_make_binary(Scope& scope, Operation operation, const Expression* left,
                                   const Expression* right) {
+  if (operation == kConcatenate &&
+      (program::is_array_type(left->type) || program::is_array_type(right->type))) {
+    return make_array_concatenation(scope, left, right);
+  }
   if (operation == kConcatenate && (left->type == Type::kText || right->type == Type::kText)) {
     return make_operation(scope, operation, Type::kText,
                           {coerce_expression(scope, left, Type::kText, CastContext::kExplicit),
@@ -202,6 +210,15 @@ const Expression* bind_membership(Scope& scope, const Node& subject,
              : make_operation(scope, kOr, Type::kBoolean, std::move(alternatives));
 }
 
+/// A list of known length is an IN, which templates and the index of rules can use.
+const Expression* bind_containment(Scope& scope, const Node& node) {
+  if (const Node elements = node["rexpr"]["elements"]) {
+    return bind_membership(scope, node["lexpr"], elements.get_items());
+  }
+  const Expression* const subject = bind_expression(scope, node["lexpr"]);
+  return make_containment_test(scope, subject, bind_expression(scope, node["rexpr"]));
+}
+
 const Expression* bind_between(Scope& scope, const Node& node) {
   const Expression* const subject = bind_expression(scope, node["lexpr"]);
   const ExpressionList bounds = bind_list(scope, node["rexpr"]);
@@ -273,6 +290,12 @@ const Expression* bind_operator(Scope& scope, const Node& node) {
   if (kind == "AEXPR_IN") {
     return negate_if(name == "<>",
                      bind_membership(scope, node["lexpr"], node["rexpr"].get_items()));
+  }
+  if (kind == "AEXPR_OP_ANY" || kind == "AEXPR_OP_ALL") {
+    if (name != (kind == "AEXPR_OP_ANY" ? "=" : "<>")) {
+      node.throw_error("the only comparisons with an array's elements are = ANY and <> ALL");
+    }
+    return negate_if(name == "<>", bind_containment(scope, node));
   }
   if (kind == "AEXPR_BETWEEN" || kind == "AEXPR_NOT_BETWEEN") {
     return negate_if(kind != "AEXPR_BETWEEN", bind_between(scope, node));

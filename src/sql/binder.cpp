@@ -1,6 +1,7 @@
 #include "sql/binder.h"
 
 #include "program/value_text.h"
+#include "sql/bind_array.h"
 #include "sql/compile_limits.h"
 #include "sql/construct_names.h"
 
@@ -205,21 +206,10 @@ const Expression* bind_coalesce(Scope& scope, const Node& node) {
   return make_operation(scope, Operation::kCoalesce, type, std::move(operands));
 }
 
-/// Builds a balanced tree, so that a long argument list needs little stack.
-const Expression* reduce_operands(Scope& scope, Operation operation, Type type,
-                                  std::span<const Expression*> operands) {
-  if (operands.size() == 1) {
-    return operands.front();
-  }
-  const std::size_t half = operands.size() / 2;
-  return make_operation(scope, operation, type,
-                        {reduce_operands(scope, operation, type, operands.first(half)),
-                         reduce_operands(scope, operation, type, operands.subspan(half))});
-}
-
 const Expression* bind_extremum(Scope& scope, const Node& node) {
   ExpressionList operands = bind_list(scope, node["args"]);
   const Type type = unify_types(scope, operands);
+  check_ordered_type(type, node.get_position());
   const bool is_least = node["op"].get_text() == "IS_LEAST";
   return reduce_operands(scope, is_least ? Operation::kLeast : Operation::kGreatest, type,
                          operands);
@@ -247,6 +237,8 @@ constexpr std::pair<std::string_view, NodeBinder> kBinders[] = {
     {"MinMaxExpr", bind_extremum},
     {"SQLValueFunction", bind_value_function},
     {"SubLink", bind_subquery},
+    {"A_ArrayExpr", bind_array},
+    {"A_Indirection", bind_subscript},
 };
 
 }  // namespace
@@ -270,6 +262,17 @@ ExpressionList bind_list(Scope& scope, const Node& list) {
 
 const Expression* bind_typed(Scope& scope, const Node& node, Type type, CastContext context) {
   return node ? coerce_expression(scope, bind_expression(scope, node), type, context) : nullptr;
+}
+
+const Expression* reduce_operands(Scope& scope, Operation operation, Type type,
+                                  std::span<const Expression*> operands) {
+  if (operands.size() == 1) {
+    return operands.front();
+  }
+  const std::size_t half = operands.size() / 2;
+  return make_operation(scope, operation, type,
+                        {reduce_operands(scope, operation, type, operands.first(half)),
+                         reduce_operands(scope, operation, type, operands.subspan(half))});
 }
 
 const Expression* make_negation(Scope& scope, const Expression* condition) {

@@ -29,6 +29,9 @@ const Expression* make_binary(Scope& scope, Position position, std::string_view 
                               const Expression* left, const Expression* right);
 /// Returns nullptr if there are no conditions.
 const Expression* make_conjunction(Scope& scope, ExpressionList conditions);
+/// Builds a balanced tree, so that a long argument list needs little stack.
+const Expression* reduce_operands(Scope& scope, Operation operation, Type type,
+                                  std::span<const Expression*> operands);
 const Expression* make_negation(Scope& scope, const Expression* condition);
 const Expression* make_null_test(Scope& scope, const Expression* value);
 const Expression* make_transaction_function(Scope& scope, const Node& node, Operation operation,

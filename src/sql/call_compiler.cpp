@@ -71,17 +71,17 @@ program::Call compile_call(Scope& scope, const Node& call) {
     call.throw_error("procedure \"{}\" does not exist", call["funcname"].get_name());
   }
   const std::vector<Node> arguments = call["args"].get_items();
-  const std::vector<Type>& types = procedure->parameter_types;
-  if (arguments.size() != types.size()) {
-    call.throw_error("{} takes {} arguments, but {} were given", procedure->name, types.size(),
+  const std::vector<program::Parameter>& parameters = procedure->code->parameters;
+  if (arguments.size() != parameters.size()) {
+    call.throw_error("{} takes {} arguments, but {} were given", procedure->name, parameters.size(),
                      arguments.size());
   }
   if (scope.is_client_text) {
     require_execute_privilege(*scope.code, *procedure);
   }
   program::Call compiled{procedure, procedure->name};
-  for (std::size_t index = 0; index < types.size(); ++index) {
-    compiled.arguments.push_back(bind_typed(scope, arguments[index], types[index]));
+  for (std::size_t index = 0; index < parameters.size(); ++index) {
+    compiled.arguments.push_back(bind_typed(scope, arguments[index], parameters[index].type));
   }
   return compiled;
 }

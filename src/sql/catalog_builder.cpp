@@ -214,7 +214,9 @@ class CatalogBuilder {
     absl::flat_hash_set<std::string> changed_procedures;
     for (const auto& procedure : previous->procedures) {
       const Program* const current = catalog_.find_procedure(procedure->name);
-      if (current == nullptr || current->parameter_types != procedure->parameter_types) {
+      if (current == nullptr ||
+          !std::ranges::equal(current->code->parameters, procedure->code->parameters, {},
+                              &program::Parameter::type, &program::Parameter::type)) {
         changed_procedures.insert(procedure->name);
       }
     }

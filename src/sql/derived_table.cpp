@@ -27,11 +27,12 @@ const Table& add_derived_source(Scope& scope, const Node& node) {
   }
   // It sees the enclosing queries, but not the other tables of its FROM clause.
   std::vector<RowSource> row_sources = std::exchange(scope.row_sources, {});
-  CompiledQuery compiled = compile_subquery(scope, node["subquery"]);
+  CompiledQuery compiled = compile_subquery(scope, node["subquery"] ? node["subquery"] : node);
   scope.row_sources = std::move(row_sources);
 
   const auto table = std::make_shared<program::DerivedTable>();
-  table->name = node["alias"]["aliasname"].get_text();
+  table->name =
+      node["alias"] || node["subquery"] ? node["alias"]["aliasname"].get_text() : "unnest";
   table->kind = program::TableKind::kDerived;
   if (compiled.columns.empty()) {
     node.throw_error("subquery \"{}\" needs at least one column", table->name);

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "program/evaluator.h"
-#include "program/numeric.h"
+#include "program/operators.h"
 #include "program/timestamp_parser.h"
 #include "program/value_text.h"
 #include "sql/compile_limits.h"
@@ -39,17 +39,29 @@ Expression* add_node(Scope& scope, Operation operation, Type type, Position posi
   return constant;
 }
 
-[[gnu::noinline]] const Expression* parse_numeric_constant(Scope& scope, std::string_view text,
-                                                           Position position) {
+/// For the types that no Value has.
+[[gnu::noinline]] const Expression* cast_constant(Scope& scope, Type type, std::string_view text,
+                                                  Position position) {
   program::Execution execution;
-  const program::Datum value = program::cast_to_numeric(execution, program::make_text(text));
+  const program::Datum value = program::cast_datum(execution, program::make_text(text), type);
   if (execution.error) {
     throw CompileError{{execution.error->reason, execution.error->message, position}};
   }
-  return make_constant(scope, kNumericType, value, position);
+  return make_constant(scope, type, value, position);
+}
+
+bool is_number_array(Type type) {
+  return program::is_array_type(type) && is_number_type(program::get_element_type(type));
 }
 
 bool can_cast(Type source, Type target, CastContext context) {
+  if (program::is_array_type(source) && program::is_array_type(target)) {
+    // The elements are converted through their text, which would not round a double.
+    const Type from = program::get_element_type(source);
+    const Type to = program::get_element_type(target);
+    return (from == Type::kText || (is_integer_type(from) && is_number_type(to))) &&
+           can_cast(from, to, context);
+  }
   if (is_number_type(source) && is_number_type(target)) {
     return get_wider_type(source, target) == target || context >= CastContext::kAssignment;
   }
@@ -185,8 +197,8 @@ std::size_t find_equivalent(const ExpressionList& list, const Expression* expres
 
 const Expression* parse_constant(Scope& scope, Type type, std::string_view text,
                                  Position position) {
-  if (type == kNumericType) {
-    return parse_numeric_constant(scope, text, position);
+  if (type >= kNumericType) {
+    return cast_constant(scope, type, text, position);
   }
   const auto parsed = type == Type::kTimestamp && scope.catalog.is_compiling_stored_definition
                           ? program::parse_value(type, program::pad_short_year(text))
@@ -271,7 +283,8 @@ Type unify_types(Scope& scope, std::span<const Expression*> expressions) {
   std::optional<Type> common;
   for (const Expression* expression : expressions) {
     if (!expression->is_untyped &&
-        (!common || (is_number_type(*common) && is_number_type(expression->type)))) {
+        (!common || (is_number_type(*common) && is_number_type(expression->type)) ||
+         (is_number_array(*common) && is_number_array(expression->type)))) {
       common = get_wider_type(common.value_or(expression->type), expression->type);
     }
   }

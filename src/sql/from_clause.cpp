@@ -36,9 +36,10 @@ class FromBinder {
   }
 
   Cells bind_table(const Node& relation) {
-    const Table& table = relation.get_type() == "RangeSubselect"
-                             ? add_derived_source(scope_, relation)
-                             : add_stored_source(relation);
+    const Table& table =
+        relation.get_type() == "RangeSubselect" || relation.get_type() == "RangeFunction"
+            ? add_derived_source(scope_, relation)
+            : add_stored_source(relation);
     check_limit(sources_.size(), kMaxJoinedTables, "number of tables in FROM",
                 relation.get_position());
     if (std::ranges::count(sources_, sources_.back().name, &RowSource::name) > 1) {

@@ -106,6 +106,10 @@ void remove_slots(std::span<const Slot> slots, std::size_t first_index,
   }
 }
 
+bool has_one_key(const program::Scan& scan) {
+  return scan.patterns.size() == 1 && !scan.patterns.front().has_array();
+}
+
 bool can_select_lazily(const Query& query) {
   const auto is_plain_column = [](const Expression* value) {
     return value->operation == Operation::kColumn;
@@ -116,7 +120,7 @@ bool can_select_lazily(const Query& query) {
     return false;
   }
   if (!query.is_grouped) {
-    return query.scan.patterns.size() == 1 && absl::c_all_of(query.outputs, is_plain_column);
+    return has_one_key(query.scan) && absl::c_all_of(query.outputs, is_plain_column);
   }
   // The cells of a missing row are NULL, which a sum skips.
   return query.group_keys.empty() && query.having == nullptr &&
@@ -135,7 +139,7 @@ bool can_update_lazily(const Query& query) {
   return absl::c_all_of(query.updates, has_intent) && can_decide_rules_lazily(*scan.table) &&
          // A key that needs a filter may turn out to be a range.
          (scan.filter == nullptr || (query.not_found_error && !has_converted_key(scan))) &&
-         (scan.patterns.size() == 1 ||
+         (has_one_key(scan) ||
           (scan.filter == nullptr && (query.outputs.empty() || query.requires_rows)));
 }
 

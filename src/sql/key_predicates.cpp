@@ -108,6 +108,20 @@ class Extractor {
     return approximate_as_true();
   }
 
+  /// The value of the predicate is the array.
+  Alternatives normalize_containment(const Expression& test) {
+    const Expression* const array = test.operands[0];
+    const Expression& column = *test.operands[1];
+    if (use_ == KeyUse::kRuleIndex || column.operation != Operation::kColumn ||
+        array->columns != 0 || !absl::c_linear_search(table_.primary_key, column.index)) {
+      return approximate_as_true();
+    }
+    return {KeyAlternative{{static_cast<program::ColumnIndex>(column.index),
+                            PredicateKind::kEqual,
+                            {array, true},
+                            conjunct_}}};
+  }
+
   Alternatives normalize_disjunction(const Expression& disjunction) {
     Alternatives alternatives;
     // The operand that each of `alternatives` is from.
@@ -150,6 +164,8 @@ class Extractor {
       case Operation::kLess:
       case Operation::kLessOrEqual:
         return normalize_comparison(condition);
+      case Operation::kArrayContains:
+        return normalize_containment(condition);
       case Operation::kAnd:
         alternatives.emplace_back();
         for (const Expression* operand : condition.operands) {

@@ -148,7 +148,7 @@ program::Statement PlpgsqlCompiler::compile_call_statement() {
       arguments[index].throw_error("the argument for an output parameter must be a variable");
     }
     const Expression* const value =
-        make_column(scope_, call.procedure->parameter_types[index], slot, target->position);
+        make_column(scope_, call.procedure->code->parameters[index].type, slot, target->position);
     call.outputs.push_back(
         {target->index, coerce_expression(scope_, value, target->type, CastContext::kExplicit)});
   }

@@ -80,15 +80,15 @@ void ProcedureCompiler::add_parameter(const Node& parameter) {
   if (find_variable(scope_, name) != nullptr) {
     throw_error(position, "parameter name \"{}\" used more than once", name);
   }
-  const Type type = get_type(parameter["argType"]);
+  const Type type = get_parameter_type(parameter["argType"]);
   const Slot slot = declare_variable(scope_, name, type, position).slot;
   scope_.parameter_types.emplace_back(type);
-  procedure_.parameter_types.push_back(type);
+  procedure_.parameter_types.push_back(program::get_client_type(type));
   code_->parameters.push_back({name, type});
   const std::string_view mode = parameter["mode"].get_text();
   if (mode.ends_with("OUT")) {
     code_->output_slots.push_back(slot);
-    procedure_.result_columns.push_back({name, type});
+    procedure_.result_columns.push_back({name, program::get_client_type(type)});
   }
   if (mode == "FUNC_PARAM_OUT") {
     code_->body.push_back({program::Assign{slot, make_constant(scope_, type, {}, position)}});

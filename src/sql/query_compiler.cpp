@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "program/key_ranges.h"
+#include "sql/bind_array.h"
 #include "sql/compile_limits.h"
 #include "sql/intent_analysis.h"
 #include "sql/scan_planner.h"
@@ -272,6 +273,9 @@ CompiledQuery dispatch_query(Scope& scope, const Node& statement,
   }
   if (statement.get_type() == "DeleteStmt") {
     return compile_modification(scope, statement, QueryKind::kDelete, &Role::deletable_tables);
+  }
+  if (is_unnest_query(statement)) {
+    return compile_unnest(scope, statement);
   }
   statement.check_type("SelectStmt");
   return compile_select(scope, statement, output_types);

@@ -139,7 +139,10 @@ void require_execute_privilege(program::Code& code, const program::Program& proc
       {&program::Role::executable_procedures, procedure.id, "procedure " + procedure.name});
 }
 
-Type get_type(const Node& type_name) {
+namespace {
+
+/// Ignores the bounds of an array.
+Type get_scalar_type(const Node& type_name) {
   static constexpr std::pair<std::string_view, Type> kTypes[] = {
       {"bool", Type::kBoolean}, {"int2", Type::kSmallint},         {"int4", Type::kInteger},
       {"int8", Type::kBigint},  {"float8", Type::kDouble},         {"text", Type::kText},
@@ -147,7 +150,7 @@ Type get_type(const Node& type_name) {
   const std::string_view name = type_name["names"].get_name();
   for (const auto& [candidate, type] : kTypes) {
     if (candidate == name) {
-      type_name.check_fields({"names", "typemod"});
+      type_name.check_fields({"names", "typemod", "arrayBounds"});
       return type;
     }
   }
@@ -157,9 +160,22 @@ Type get_type(const Node& type_name) {
       name);
 }
 
+}  // namespace
+
+Type get_type(const Node& type_name) {
+  const Type type = get_scalar_type(type_name);
+  type_name.check_fields({"names", "typemod"});
+  return type;
+}
+
+Type get_parameter_type(const Node& type_name) {
+  const Type type = get_scalar_type(type_name);
+  return type_name["arrayBounds"] ? program::get_array_type(type) : type;
+}
+
 Type get_expression_type(const Node& type_name) {
   if (type_name["names"].get_name() != "numeric") {
-    return get_type(type_name);
+    return get_parameter_type(type_name);
   }
   if (type_name["typmods"]) {
     type_name.throw_error("numeric(precision, scale) is not supported: use round(value, scale)");

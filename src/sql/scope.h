@@ -134,8 +134,10 @@ std::optional<std::size_t> find_cell(std::span<const RowSource> sources, std::st
 void require_privilege(Scope& scope, program::PrivilegeSet privilege, const Table& table);
 void require_execute_privilege(program::Code& code, const program::Program& procedure);
 
-/// Resolves the TypeName node of a column or parameter.
+/// Resolves the TypeName node of a column.
 Type get_type(const Node& type_name);
+/// The same for a parameter, which may also be an array.
+Type get_parameter_type(const Node& type_name);
 /// Resolves the TypeName node of a cast or variable, which may also be numeric.
 Type get_expression_type(const Node& type_name);
 /// Parses the literal `value` of the option `name` as a positive interval of at most a year.

@@ -1,6 +1,7 @@
 #include <functional>
 
 #include "program/row_order.h"
+#include "sql/bind_array.h"
 #include "sql/compile_limits.h"
 #include "sql/derived_table.h"
 #include "sql/grouping_checks.h"
@@ -40,6 +41,9 @@ std::string_view find_own_name(const Node& node, bool uses_else_name) {
   }
   if (node["subLinkType"].get_text() == "EXISTS_SUBLINK") {
     return "exists";
+  }
+  if (type == "A_ArrayExpr" || type == "A_Indirection") {
+    return type == "A_ArrayExpr" ? "array" : find_own_name(node["arg"], uses_else_name);
   }
   return type == "CoalesceExpr" ? "coalesce" : "";
 }
@@ -132,7 +136,9 @@ SortKey bind_sort_key(Scope& scope, const Node& item, const CompiledQuery& compi
   item.check_fields({"node", "sortby_dir", "sortby_nulls"});
   const bool is_descending = item["sortby_dir"].get_text() == "SORTBY_DESC";
   const std::string_view nulls = item["sortby_nulls"].get_text();
-  return {bind_key(scope, item["node"], compiled, true), is_descending,
+  const Expression* const value = bind_key(scope, item["node"], compiled, true);
+  check_ordered_type(value->type, item["node"].get_position());
+  return {value, is_descending,
           nulls == "SORTBY_NULLS_DEFAULT" ? is_descending : nulls == "SORTBY_NULLS_FIRST"};
 }
 

@@ -14,9 +14,8 @@
 namespace firmdb::sql {
 namespace {
 
+using program::get_client_type;
 using program::Program;
-
-Type get_client_type(Type type) { return type == kNumericType ? Type::kDouble : type; }
 
 /// Allocates the slots of the parameters, once all of them are known.
 void declare_parameters(Scope& scope, Program& compiled) {
@@ -55,7 +54,8 @@ void compile_top_level_query(Scope& scope, const Node& statement, Program& compi
     auto [query, columns, added_column_outputs] = compile_query(scope, statement);
     for (std::size_t index = 0; index < columns.size(); ++index) {
       columns[index].type = get_client_type(columns[index].type);
-      query->outputs[index] = coerce_expression(scope, query->outputs[index], columns[index].type);
+      query->outputs[index] = coerce_expression(scope, query->outputs[index], columns[index].type,
+                                                CastContext::kAssignment);
     }
     query->requires_rows = true;
     query->can_skip_reads = can_return_late(*query) && can_skip_reads(*query);

@@ -1,5 +1,6 @@
 """Runs each rule of examples/schemes on a cluster, through the Python client."""
 
+import itertools
 import math
 import random
 import time
@@ -83,7 +84,9 @@ class SchemesTest(ClusterTestCase):
         with self.client.follow_outcomes(0, raise_on_silence=False) as stream:
             sampled_at = datetime.now(UTC)
             self.client.publish_readings("tie_flow", [(0, 1, 5000.0, sampled_at)])
-            trip, check = (stream.read_record(timeout=TIMEOUT_SECONDS) for _ in range(2))
+            outcomes = iter(lambda: stream.read_record(timeout=TIMEOUT_SECONDS), None)
+            # An earlier test's firing may still end.
+            trip, check = itertools.islice((x for x in outcomes if "breaker" in x.procedure), 2)
         self.assertEqual((trip.procedure, trip.status), ("open_breaker", "committed"))
         self.assertEqual((check.procedure, check.status), ("check_breaker", "committed"))
         self.assertEqual(check.event_time - sampled_at, timedelta(milliseconds=150))

@@ -31,8 +31,22 @@ class PythonPackageTest(ClusterTestCase):
 
     def test_unconvertible_values_raise_builtin_exceptions(self) -> None:
         naive_time = datetime.now(UTC).replace(tzinfo=None)
-        for value, exception in ((2**63, OverflowError), (naive_time, ValueError), ([], TypeError)):
+        for value, exception in ((2**63, OverflowError), (naive_time, ValueError), ({}, TypeError)):
             self.assertRaises(exception, self.client.execute_sql, "SELECT $1::text", [value])
+
+    def test_list_is_an_array(self) -> None:
+        for values, name in (
+            ([3, None, -(2**63)], "bigint"),
+            ([0.1, 1e300], "float8"),
+            (["", "NULL", 'a,"b\\'], "text"),
+            ([datetime.now(UTC)], "timestamptz"),
+            ([timedelta(-2, 3, 4)], "interval"),
+            ([True, False], "boolean"),
+            ([], "int"),
+        ):
+            result = self.client.execute_sql(f"SELECT unnest($1::{name}[])", [values])
+            self.assertEqual([row[0] for row in result.rows], values)
+        self.assertRaises(TypeError, self.client.execute_sql, "SELECT $1::int[]", [[[1]]])
 
     def test_other_number_types_convert_without_loss(self) -> None:
         values = [Decimal(2**53 + 1), Decimal("0.5"), np.True_, np.int32(7)]

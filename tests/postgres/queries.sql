@@ -120,3 +120,59 @@ CALL summarize(1, NULL)
 CALL summarize(2, NULL)
 
 SELECT * FROM report ORDER BY 1, 2
+
+SELECT ARRAY[1, NULL, 3]::text, ARRAY['a b', '', 'null', 'x"\', NULL]::text, ARRAY[true]::text, ARRAY[]::int[]::text
+
+SELECT ' { 1 , "2", null } '::int[]::text, '{1.5,-0,1e100,NaN}'::float8[]::text, '{a b , \,c,"{}", N\ULL}'::text[]::text
+
+SELECT '{1s,90min}'::interval[]::text, '{"2027-01-02 03:04:05+01"}'::timestamptz[]::text, '{}'::text[]::text
+
+SELECT '{1,}'::int[]::text
+
+SELECT '{a"b}'::text[]::text
+
+SELECT '{70000}'::int[]::smallint[]::text
+
+SELECT (ARRAY[1] || 2 || ARRAY[3::bigint] || '{4}' || NULL::int)::text, (0 || NULL::int[])::text, (NULL::int[] || '{}')::text
+
+SELECT ('{}'::int[] || NULL::int[])::text, (NULL::int[] || NULL::int[])::text, ('{}'::text[] || ARRAY['a'])::text
+
+SELECT cardinality('{}'::int[]), cardinality(NULL::int[]), cardinality(ARRAY['a,b', NULL]), ARRAY[1, 2] = '{1, 2}', ARRAY[1] <> ARRAY[2]
+
+SELECT id, (ARRAY['a', 'b,c', NULL, 'd'])[id], (ARRAY[ratio, n])[n] FROM bus ORDER BY site, id
+
+SELECT n = ANY ('{1,2}'), n = ANY ('{1,NULL}'), n = ANY ('{}'), n = ANY (NULL::int[]), n <> ALL ('{1,2}'), n <> ALL ('{1,NULL}') FROM bus ORDER BY site, id
+
+SELECT label = ANY ('{a,""}'), ratio = ANY ('{-0,2.5}'), ratio = ANY ('{2}'::int[]), n = ANY ('{2,2.5}'::float8[]), n = ANY (ARRAY[id, 3]) FROM bus ORDER BY site, id
+
+SELECT site, id FROM bus WHERE site = ANY ('{0,2,2,9}') AND id = ANY ('{1,3,5,NULL}') ORDER BY 1, 2
+
+SELECT site, id FROM bus WHERE id = ANY ('{1,3,5}') AND id = ANY ('{3,5,7}') OR site = 1 AND id = ANY ('{}') ORDER BY 1, 2
+
+SELECT site, id FROM bus WHERE site = 1 AND id = ANY ('{7,1,3,5,2}') ORDER BY id LIMIT 2
+
+SELECT site, id FROM bus WHERE site = 0 AND id = ANY ((SELECT array_agg(n) FROM line)::int[]) ORDER BY id
+
+SELECT b.site, b.id, l.id FROM bus b LEFT JOIN line l ON l.site = b.site AND l.id = ANY (ARRAY[b.n] || b.id) ORDER BY 1, 2, 3
+
+SELECT array_agg(label)::text, (array_agg(ratio) FILTER (WHERE id > 2))::text, cardinality(array_agg(DISTINCT n)) FROM (SELECT * FROM bus ORDER BY site, id) s
+
+SELECT site, cardinality(array_agg(1)), 3 = ANY (array_agg(n)) FROM bus GROUP BY site ORDER BY 1
+
+SELECT array_agg(n)::text FROM bus WHERE false
+
+SELECT * FROM unnest(ARRAY[1, 2, 3], '{a,b}'::text[]) WITH ORDINALITY ORDER BY 3
+
+SELECT x, label FROM unnest('{0,1,1,NULL}'::int[]) x LEFT JOIN bus ON site = 1 AND id = x ORDER BY 1, 2
+
+SELECT count(*) FROM unnest(NULL::int[])
+
+SELECT site, id, 2 IN (SELECT unnest(ARRAY[n, id])), (SELECT sum(x) FROM unnest(ARRAY[n, id]) x) FROM bus ORDER BY 1, 2
+
+UPDATE bus SET n = n + 1 WHERE site = ANY ('{0,1}') AND id = ANY ('{1,2,2,3}')
+
+DELETE FROM line WHERE site = 2 AND id = ANY ('{1,2,3}')
+
+SELECT sum(n), (SELECT count(*) FROM line) FROM bus
+
+SELECT site, round(stddev(ratio)::numeric, 9)::text, round(regr_slope(n, id)::numeric, 9)::text, round(stddev(n)::numeric, 9)::text FROM bus GROUP BY site ORDER BY 1

@@ -41,6 +41,16 @@ class QueriesTest(ComparisonTestCase):
     def test_statements(self) -> None:
         self.assert_same_results(STATEMENTS)
 
+    def test_array_parameters(self) -> None:
+        for placeholder in ("%t", "%b"):
+            for column, values in (("id", [1, 5]), ("label", ["a", None]), ("ratio", [2.5, -1.5])):
+                query = f"SELECT count(*) FROM meter WHERE {column} = ANY ({placeholder})"
+                expected, actual = (
+                    connection.execute(query, [values]).fetchall()
+                    for connection in (self.postgres, self.firmdb)
+                )
+                self.assertEqual(actual, expected, query)
+
     def test_column_names(self) -> None:
         for query in STATEMENTS:
             if query.startswith("SELECT") and run_query(self.postgres, query) != "ERROR":
