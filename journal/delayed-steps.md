@@ -13,4 +13,8 @@ Breaker failure and reclosing need an action at a later time. The workaround was
 A contingency must not run early, because that of a breaker failure check opens the backup breakers. So a rule's step whose arguments fail still waits and aborts at its time, and the
 contingency of one that is refused for memory is scheduled like a step.
 
+The leader looks for disarmed rules once in each poll. Under a slow disk, one simulator seed in 600 applied a disarming and the next arming between two polls, and its step ran.
+I left that: the arming had been sent before the disarming was answered, and another site can receive such a pair merged anyway. Marking the steps in the replicated state would close it, but costs a
+pass over all firings for each disarmed rule. After an answered disarming, the cancellations precede any arming in the log.
+
 No message and no commit rule changed, so the Spin models did not. The simulator's variant `signals` checks the steps through failovers and short disarmings.

@@ -40,7 +40,15 @@ missing setting is an error unless `coalesce` or `IS NULL` encloses it. Both are
 
 `window_benchmark` gives the leader's CPU time for a reading: 4,167 sensors at 60 frames/s, three replicas in the simulator, no link-time optimization.
 
-@TABLE@
+| Rules | ns a reading, in two runs | Each window or setting adds | A failover adds, for each sensor |
+|---|---|---|---|
+| A threshold | 1,032; 863 | | 9; 10 us |
+| A slope, an average and a minimum of 250 ms | 1,441; 1,337 | 136; 158 ns | 15; 53 us |
+| The same of 5 s | 1,771; 1,551 | 246; 229 ns | 121; 132 us |
+| A threshold from a setting | 1,561; 1,208 | 529; 345 ns | 22; 15 us |
+
+Each figure is the median of nine rounds that alternate between the rules, on a host with a load average of 27 to 42 on 32 cores. Single rounds differ by up to a factor of two.
+The windows include the cost of the history. Between the runs, a waiting sample that matched no rule on arrival stopped looking up its setting a second time.
 
 The first version added 3.1 us to a reading, over all replicas and the client. I had tuned the path of a sample that is stored on arrival, but in aligned frames
 nearly all samples pass through the backlog. There a rule with a window counted as a match, as one with `OLD` does, so each sample was ranked and then evaluated in full.

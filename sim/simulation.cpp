@@ -218,14 +218,15 @@ void Simulation::schedule_disarming(WallTime end_time) {
         &ClientCore::execute_sql, ticket, fmt::format("CALL {}('{}')", procedure, kStepPlanRule),
         Row{});
   };
-  cluster_.get_scheduler().schedule_after(delay, [this, submit_call] {
-    history_.disarmings.push_back({cluster_.get_time(), submit_call("disarm_rule")});
+  const Duration length = random.draw_duration(20ms, 80ms);
+  cluster_.get_scheduler().schedule_after(delay, [this, submit_call, length] {
+    const WallTime now = cluster_.get_time();
+    history_.disarmings.push_back({now, submit_call("disarm_rule"), now + length});
   });
-  cluster_.get_scheduler().schedule_after(delay + random.draw_duration(20ms, 80ms),
-                                          [this, submit_call, end_time] {
-                                            submit_call("arm_rule");
-                                            schedule_disarming(end_time);
-                                          });
+  cluster_.get_scheduler().schedule_after(delay + length, [this, submit_call, end_time] {
+    submit_call("arm_rule");
+    schedule_disarming(end_time);
+  });
 }
 
 void Simulation::schedule_batch(WallTime end_time) {

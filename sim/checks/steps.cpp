@@ -1,5 +1,6 @@
 #include "sim/checks/checks.h"
 #include "sim/model/signal_rules.h"
+#include "state/firing_id.h"
 
 namespace firmdb::sim {
 namespace {
@@ -20,18 +21,23 @@ void check_time(const Audit& audit, const OutcomeEntry& entry, WallTime event_ti
   if (step.decision.error.reason != Reason::kCanceled &&
       audit.is_timing_bounded(entry.received_at) &&
       audit.faults.list_faults({event_time, entry.received_at}).empty() &&
-      get_home_shard(step.info.id) == get_home_shard(step.info.parent.value_or(TransactionId()))) {
-    audit.findings.expect(step.decision.status == Status::kCommitted && lateness < 20ms,
-                          "step.on_time", "{} is scheduled at {}", step, scheduled_at);
+      get_home_shard(step.info.id) == state::get_firing_source(step.info.id)) {
+    // A step that writes can lose a conflict.
+    const bool has_run = step.info.procedure == kSignalProcedure
+                             ? step.decision.status == Status::kCommitted
+                             : step.decision.timeline.attempt_count > 0;
+    audit.findings.expect(has_run && lateness < 20ms, "step.on_time", "{} is scheduled at {}", step,
+                          scheduled_at);
   }
 }
 
 void check_cancellation(const Audit& audit, const OutcomeEntry& plan, const OutcomeEntry& step) {
   const Decision& decision = step.record.decision;
   bool may_be_canceled = false;
-  for (const auto& [submitted_at, answer] : audit.history.disarmings) {
+  for (const auto& [submitted_at, answer, rearmed_at] : audit.history.disarmings) {
     may_be_canceled = may_be_canceled || submitted_at <= step.received_at;
-    if (!answer->value) {
+    // Two concurrent calls can take effect together.
+    if (!answer->value || answer->completed_at > rearmed_at) {
       continue;
     }
     const ShardId shard = get_home_shard(answer->value->id);

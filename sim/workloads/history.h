@@ -176,6 +176,14 @@ struct ActuatorHistory {
   }
 };
 
+/// A call that disarms kStepPlanRule.
+struct Disarming {
+  WallTime submitted_at;
+  Future<TransactionResult> answer;
+  /// When the call that arms it again is submitted.
+  WallTime rearmed_at;
+};
+
 struct History {
   Database initial_database;
   /// The transactions that inserted `initial_database`, and others that the model lacks.
@@ -187,8 +195,7 @@ struct History {
   std::map<RowKey, SensorHistory> sensors;
   std::map<RowKey, SensorHistory> meters;
   std::map<RowKey, SensorHistory> signals;
-  /// The calls that disarm kStepPlanRule, with the times of their submission.
-  std::vector<std::pair<WallTime, Future<TransactionResult>>> disarmings;
+  std::vector<Disarming> disarmings;
   std::deque<MeterQuery> meter_queries;
   std::map<RowKey, SensorHistory> frames;
   std::deque<FrameQuery> frame_queries;
