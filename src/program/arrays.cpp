@@ -4,7 +4,9 @@
 
 #include <cstring>
 
+#include "program/lookups.h"
 #include "program/operators.h"
+#include "program/row_store.h"
 #include "program/value_text.h"
 
 namespace firmdb::program {
@@ -155,19 +157,47 @@ Datum concatenate_arrays(Execution& execution, Datum left, Datum right) {
                                    right.get_text().substr(1)));
 }
 
-Datum test_containment(Datum subject, std::string_view literal) {
-  const std::string expected = format_element(to_value(subject));
-  const bool is_zero = subject.kind == DatumKind::kDouble && subject.real == 0;
-  Datum result = make_boolean(false);
-  visit_tokens(literal, [&](std::string_view token) {
-    if (subject.is_null() || token == kNullToken) {
-      result = {};
-    } else if (token == expected || (is_zero && (token == "0" || token == "-0"))) {
-      result = make_boolean(true);
+/// Returns nullptr unless `literal` is long, and this run has searched it before.
+const absl::flat_hash_set<std::string_view>* find_token_set(Execution& execution,
+                                                            std::string_view literal) {
+  constexpr std::size_t kMinIndexedBytes = 64;
+  if (literal.size() < kMinIndexedBytes || execution.store == nullptr) {
+    return nullptr;
+  }
+  const auto [entry, is_first] =
+      execution.store->get_lookups().array_tokens.try_emplace(literal.data());
+  absl::flat_hash_set<std::string_view>& tokens = entry->second;
+  if (!is_first && tokens.empty()) {
+    visit_tokens(literal, [&](std::string_view token) {
+      tokens.insert(token);
+      return execution.charge_steps(1);
+    });
+  }
+  return is_first ? nullptr : &tokens;
+}
+
+Datum test_containment(Execution& execution, Datum subject, std::string_view literal) {
+  if (literal == "{}" || subject.is_null()) {
+    return literal == "{}" ? make_boolean(false) : subject;
+  }
+  const auto* const tokens = find_token_set(execution, literal);
+  if (!execution.charge_bytes(tokens != nullptr ? subject.text_bytes
+                                                : kScanCostFactor * literal.size())) {
+    return make_unknown();
+  }
+  const auto has_token = [&](std::string_view expected) {
+    bool is_found = tokens != nullptr && tokens->contains(expected);
+    if (tokens == nullptr) {
+      visit_tokens(literal,
+                   [&](std::string_view token) { return !(is_found = token == expected); });
     }
-    return !result.is_boolean(true);
-  });
-  return result;
+    return is_found;
+  };
+  const bool is_zero = subject.kind == DatumKind::kDouble && subject.real == 0;
+  if (is_zero ? has_token("0") || has_token("-0") : has_token(format_element(to_value(subject)))) {
+    return make_boolean(true);
+  }
+  return has_token(kNullToken) ? Datum() : make_boolean(false);
 }
 
 }  // namespace
@@ -214,6 +244,8 @@ Datum apply_array_operator(Execution& execution, Operation operation, Type type,
                  : store_literal(execution, fmt::format("{{{}}}", get_items(left).substr(1)));
     case Operation::kConcatenateArrays:
       return concatenate_arrays(execution, left, right);
+    case Operation::kArrayContains:
+      return left.is_null() ? left : test_containment(execution, right, left.get_text());
     default:
       break;
   }
@@ -222,9 +254,6 @@ Datum apply_array_operator(Execution& execution, Operation operation, Type type,
   }
   if (!execution.charge_bytes(kScanCostFactor * left.text_bytes)) {
     return make_unknown();
-  }
-  if (operation == Operation::kArrayContains) {
-    return test_containment(right, left.get_text());
   }
   std::int64_t count = 0;
   Datum element;

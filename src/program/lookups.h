@@ -24,6 +24,9 @@ struct Lookups {
   LookupReader reader;
   /// By query and encoded inputs. They are valid until the end of the next statement that writes.
   absl::node_hash_map<std::pair<const Query*, Bytes>, SubqueryResult> subquery_results;
+  /// The elements of the long arrays that = ANY has searched, by the address of their text. A set
+  /// is empty until the second search.
+  absl::flat_hash_map<const char*, absl::flat_hash_set<std::string_view>> array_tokens;
   /// The transaction's writes before the running statement, if Query::reads_own_table.
   std::optional<std::vector<Write>> earlier_writes;
 };

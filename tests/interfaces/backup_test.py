@@ -7,7 +7,7 @@ import tempfile
 import time
 import unittest
 from collections.abc import Callable
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, format_cluster_file, run_program
@@ -297,6 +297,30 @@ class BackupTest(unittest.TestCase):
         publish_and_await_actions({0: 20, 1: 21}, [2, 10, 11])
         publish_and_await_actions({0: 0, 1: 0}, [2, 10, 11])
         publish_and_await_actions({0: 30}, [2, 10, 11, 30])
+
+    def test_restored_rule_has_its_window_setting_and_step(self) -> None:
+        self.client.apply_definitions("""
+            CREATE TABLE flow (site int, id int, mw float8, at timestamptz, PRIMARY KEY (site, id))
+                WITH (site_column = site, time_column = at, valid_for = '30s');
+            CREATE PROCEDURE record_all(p_ids int[]) LANGUAGE plpgsql AS $$
+            BEGIN INSERT INTO action SELECT 0, id FROM unnest(p_ids) id; END $$;
+            CREATE RULE overload AS ON UPDATE TO flow WHERE window_avg(NEW.mw, '20ms')
+                > (SELECT note::float8 FROM account WHERE site = NEW.site AND id = NEW.id)
+            DO ALSO SELECT trigger_transaction(record_all(ARRAY[NEW.id, NEW.mw::int]),
+                delay => '50ms', deadline => '30s');""")
+        self.execute_sql("UPDATE account SET note = '100' WHERE site = 0")
+        self.replace_cluster()
+        self.assertEqual(run_program(EXECUTABLE, "check-rules", self.backup_file).returncode, 0)
+
+        start_time = datetime.now(UTC) - timedelta(seconds=1)
+        rows = [
+            (0, 0, mw, start_time + timedelta(milliseconds=10 * index))
+            for index, mw in enumerate((500.0, 0.0, 150.0, 60.0))
+        ]
+        with self.client.follow_changes(0, raise_on_silence=False) as stream:
+            self.client.publish_readings("flow", rows)
+            changes = [stream.read_record(timeout=TIMEOUT_SECONDS) for _ in range(2)]
+        self.assertCountEqual([change.row[1] for change in changes if change], [0, 60])
 
     def test_check_rules_lists_the_rules_of_an_earlier_release_that_cannot_retry(self) -> None:
         self.run_successfully("backup", self.backup_file)

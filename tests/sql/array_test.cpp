@@ -115,6 +115,14 @@ TEST_F(ArrayTest, StepsGrowLinearlyWithTheElements) {
       "SELECT count(*), sum(n) FROM unnest((SELECT array_agg(id) FROM feeder)) n");
   EXPECT_EQ(query.to_string(), "20000|199990000");
   EXPECT_LT(query.outcome.step_count, 20 * 20'000);
+
+  Row multiples{Null{}};
+  for (std::int64_t index = 0; index < 10'000; ++index) {
+    multiples.emplace_back(3 * index);
+  }
+  EXPECT_EQ(database.run_query("SELECT count(*), count(kw = ANY ($1)) FROM feeder WHERE site = 2",
+                               {program::format_array(multiples)}),
+            "19990|6663");
 }
 
 TEST_F(ArrayTest, RejectsWhatItDoesNotSupport) {
