@@ -35,6 +35,9 @@ At 9d5bcfd, 40,000 `standard` seeds from 98000001 had four misses, which I did n
 all CPUs of one site were slow, and the notice of a handoff to it was late. Another 24 seeds failed the new check `P3.real_time_order`, which then overlooked
 the handover of a leader with a wrong clock; I did not rerun them after its correction.
 
+At c3764b9f, `signals` seed 1594 misses like 97000452. Site 0 has no leader, and the new leader of site 1 starts a run and waits 300 ms for it, so site 2 has no witness.
+Site 1 had only lost its leader then. I did not trace why that started a run; three of its five replicas had lost power over a second earlier.
+
 Ordinary seeds find few misses. A denser `one_fault`, with only blind writes every 60 to 400 us, failed 18 of about 7,000 seeds at 413d639. With longer round trips
 and most of the fixes it failed 8 of 6,000: four slow CPUs, two leaders cut from their replicas, a participant cut from two deciders,
 and a first witness that lost power while home [awaited its reply](revocation-collides-with-recovery.md). So a single fault can
