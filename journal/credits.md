@@ -150,7 +150,7 @@ With credits, `firmdb-bench increments` collapsed past its capacity. At 250,000 
 | Late answers | 55,000 | 0 |
 
 The client's back-off waited for a refusal, and credits had delayed that by half of the timeout. Until then it sent everything, and resent what had waited 50 ms. One batch of 32 datagrams
-held thousands of requests and outlasted the election timeout, and after each election all were sent again. Heartbeats now go out between datagrams; I did not measure that apart.
+held thousands of requests and outlasted the election timeout, and after each election all were sent again. In `admission_level_test.cpp`, a flood commits 25 calls without the limit, and over 2,160 with it. Heartbeats now go out between datagrams; I did not measure that apart.
 
 | Option | Verdict |
 |---|---|
@@ -172,14 +172,18 @@ in the square of the time, goodput at ten times the capacity rose from 56 to 104
 | Row | First | Cause | Change | Then |
 |---|---|---|---|---|
 | `readings` | 117, 51; 98, 100 | Receiving the excess | Publishers have the client's limit | 144, 104; 100, 100 |
-| `sensors` | 0, 0; 78, 45 | Both queues were full, so each reading was stale when stored. A poll took 3 ms | After a refusal, each queue allows 25 ms. Readings below the top class get 1 ms of a poll | 113, 95; 90, 98 |
+| `sensors` | 0, 0; 78, 45 | Both queues were full, so each reading was stale when stored. A poll took 3 ms | After a refusal, each queue allows 25 ms. Readings below the top class get 1 ms of a poll | 121, 99; 100, 100 |
 | `firings` | 22, 3; 99.9, 98.8, with 53,000 late outcomes | Tasks yielded to readings of their own criticality and had 5% of the thread. So 37,000 firings were made for 8,000 started | Tasks yield only to more critical readings, or to a backlog of 50 ms. A rule whose firings are overdue is skipped | 107, 30; 100, 100, none late |
-| `expiries` | 57, 6; 100, 51, with 4 elections | Each excess event was made and refused, and two hash maps of all sensors grew in one step | The same skip, and maps that grow in steps | 15 to 146, 15; 100, 100 |
+| `expiries` | 57, 6; 100, 51, with 4 elections | Each excess event was made and refused, and two hash maps of all sensors grew in one step | The same skip, and maps that grow in steps | 70 to 107, 26 to 30; 100, 100 |
 | `reads` | 7, 26; 100, 100 | The flow window limited the link, which nothing counted as narrow. 26,000 replies a second were computed and dropped | The window counts. A read waits at its home while the link back is full | 143, 153; 100, 100 |
 | `link` | 88, 55; 89, 83 | The link's level changed only each 20 ms, in which a flood filled it for 200 ms | It is updated in each poll | 95, 98; 100, 100 |
-| `clients` | 17, 0; 72, 48 | The socket is first in, first out. Beyond 25 ms, clients take the leader for lost, and add their load through the followers | Replies report a socket delay of 5 ms | 12 or 84; 59 or 93 |
+| `clients` | 17, 0; 72, 48 | The socket is first in, first out. Beyond 25 ms, clients take the leader for lost, and add their load through the followers | Replies report a socket delay of 5 ms, and a timeout counts as such a report | 76 to 91, 95 to 108; 84 to 100 |
 
-The trips of `link` also changed. They were inserts at first, which need a read and a validation, and so twice the round trips of the usual update. The later figures of `firings` and `link` include that gain.
+The trips of `link` also changed. They were inserts at first, which need a read and a validation, and so twice the round trips of the usual update. The later figures of all rows but `readings` and `reads` include that gain; with inserts, `sensors` had 90 and 98% of the trips.
+
+`calls`, `votes`, `programs`, `statements`, `row`, `lock` and `log` needed nothing more. `subscribers` kept its trips, with 64 to 93% of its goodput; I did not find out why.
+
+**Wrong guess:** a read can be ignored, because its home repeats it. The copies of a large read also keep its snapshot, so it restarted after its reply had arrived. An ignored one now keeps it too.
 
 **Wrong guess:** a backlog needs only 25 ms. A storm's first samples cost far more than its later ones, and `StarvedStormTest` lost readings that it could store. The short limit now follows a refusal.
 

@@ -1,8 +1,8 @@
-"""A node that is too slow to match the conditions of a storm's samples delays critical readings too.
+"""A node that is too slow to match the conditions of a storm's samples loses readings of their table.
 
 Trigger:  in simulated time, 3,000 samples/s match 30 criticality-0 rules each, and each unit of work costs 130 us more.
 Expected: the site accepts every reading, and commits each criticality-15 trip.
-Got:      readings expire before the site stores them, and trips are missed.
+Got:      most readings of that table are not stored, and followers start elections. The trips commit.
 Control:  50 us longer.
 """
 
