@@ -202,7 +202,7 @@ class Runner {
     }
     for (const RecoveryRecord& recovery : history.recoveries) {
       log_ << fmt::format(
-          "Site {} served {} ms after its new nodes started. Reported: {} half lost, {} wholly\n",
+          "Site {} served {} ms after its new nodes started: {} half lost, {} wholly lost\n",
           recovery.site, recovery.duration / milliseconds(1), recovery.half_lost_ids.size(),
           recovery.lost_ids.size());
     }

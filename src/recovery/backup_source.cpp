@@ -58,7 +58,10 @@ void BackupSource::visit_rows(const RowVisitor& visit) {
   read_batches_([&](const backup::RowBatch& batch) {
     // The episodes are no table. An outdated one would suppress a trip.
     const program::Table* const table = tables_->find_table(batch.table);
-    for (const Row& row : table != nullptr ? std::span(batch.rows) : std::span<const Row>()) {
+    if (table == nullptr) {
+      return;
+    }
+    for (const Row& row : batch.rows) {
       if (row.size() != table->columns.size()) {
         throw std::runtime_error(
             fmt::format("a row of {} in the backup has {} columns", batch.table, row.size()));

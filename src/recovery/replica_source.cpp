@@ -96,7 +96,8 @@ Timestamp ReplicaSource::get_max_timestamp() const {
   return timestamp;
 }
 
-// Invariant: a vote that follows an evicted commit in the log proposes a higher timestamp.
+// Assumes that a vote that follows an evicted commit in the log proposes a higher timestamp. One
+// under a timestamp lock may not, but only if the ledger spans less time than that lock.
 bool ReplicaSource::has_commit(ShardId shard, const state::AttemptId& slot,
                                Timestamp timestamp) const {
   const Replica& replica = replicas_.at(shard);
