@@ -120,7 +120,8 @@ std::optional<Timestamp> ReplicaSource::find_commit(const state::AttemptId& slot
     std::optional<Timestamp> timestamp = replica.ledger.find_commit(slot);
     if (const state::HomeBlock* const block = replica.state->home_blocks.find(slot.block)) {
       const state::DeciderState decider = block->ballots.get_value(slot.slot);
-      const bool is_final = !replica.is_deposed || is_resolved(*replica.state, slot);
+      const bool is_final = !replica.is_deposed || (is_resolved(*replica.state, slot) &&
+                                                    !replica.aborted_slots.contains(slot));
       timestamp = decider.is_chosen && is_final ? decider.get_commit_timestamp() : std::nullopt;
     }
     if (timestamp) {
@@ -136,9 +137,8 @@ void ReplicaSource::complete_votes(const OutcomeFinder& find_outcome) {
       for (const state::Slot slot : state::SlotRange(vote.slots)) {
         const std::optional<Timestamp> timestamp = find_outcome({vote.header.id, slot});
         replica.state->votes.apply_resolution({vote.header.id, state::to_mask(slot), timestamp});
-        if (timestamp) {
-          replica.completed_slots.insert({vote.header.id, slot});
-        }
+        (timestamp ? replica.completed_slots : replica.aborted_slots)
+            .insert({vote.header.id, slot});
       }
     }
     apply_committed_writes(*replica.state);

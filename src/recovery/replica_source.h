@@ -38,6 +38,8 @@ class ReplicaSource final : public RowSource {
     Timestamp coverage_start{};
     /// The slots that complete_votes() has committed.
     absl::btree_set<state::AttemptId> completed_slots;
+    /// Those that it has aborted.
+    absl::btree_set<state::AttemptId> aborted_slots;
     /// A survivor has heard a later term, whose leader may have replaced the last entries.
     bool is_deposed = false;
   };
