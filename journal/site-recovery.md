@@ -21,5 +21,26 @@
 | Simulator | A deposed replica's home commit was ignored although it had applied it | A resolved slot counts as committed |
 | Simulator | A repeated command derived other rows from the same replica, because survivors had heard the successor's term | The term comes from the fence |
 | Simulator | A superseded command waited for the catalog forever | It checks the fences in each round |
+| Simulator | The report kept a commit whose vote the command had just aborted in a deposed replica | Those slots stay aborted |
+| A test on real processes | A site that was added later never adopted the generation | It accepts an echo that names no incarnation of its own |
 
 The model has one slot, so it cannot show why a successor must drop messages that may be for its predecessor. Only the simulator covers that.
+
+## Measurements
+
+All on a 32-vCPU virtual machine with a load average near 40, without LTO.
+
+| `measure_cost.py storm.toml --kinds action --instructions` | 3435ba54 | With the ledger | Change |
+|---|---|---|---|
+| Instructions an action, leaders | 131,561 | 136,069 | +3.4% |
+| The same, all replicas | 172,085 | 179,826 | +4.5% |
+| Log bytes | 1,081 | 1,128 | +4.3% |
+| Message bytes | 1,693 | 1,743 | +2.9% |
+
+Over half of the added instructions append the entries. Each participant appends two for a block, the vote and the outcome, and joining them would save one.
+
+| Run | Result |
+|---|---|
+| `recover_site.sh smoke.toml`, 12 nodes | Passes, with no violation in 68,197 transactions |
+| `recover_site.sh storm.toml`, 36 nodes, `BACKUP_MS=8500` | Site 0 served 992 ms after its new nodes started, and the 11,400 reported commits matched the history. The run was void, with a send lag of 27 ms and 49 late answers, so it does not show that no unrelated trip is missed. |
+| 1,000,000 rows at one of 3 sites with 3 replicas, on tmpfs | The command took 1.4 s from a backup, and 2.7 s and 183 MiB from a replica |
