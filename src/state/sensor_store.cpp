@@ -45,12 +45,12 @@ Version SensorStore::get_latest_logged(const Sensor& sensor) const {
 }
 
 SensorTable& SensorStore::find_or_add_table(program::TableId id) {
-  std::unique_ptr<SensorTable>& table = tables_[id];
-  if (!table) [[unlikely]] {
-    table = std::make_unique<SensorTable>();
-    table->is_dropped = is_dropped_ && is_dropped_(id);
+  auto entry = tables_.find(id);
+  if (entry == tables_.end()) [[unlikely]] {
+    entry = tables_.emplace(id, std::make_unique<SensorTable>()).first;
+    entry->second->is_dropped = is_dropped_ && is_dropped_(id);
   }
-  return *table;
+  return *entry->second;
 }
 
 Sensor& SensorStore::activate_sensor(SensorTable& table, ByteView key) {
