@@ -22,7 +22,7 @@ sum would be too low just when a line is overloaded. Something must remain until
 | Released | An entry of a packed, sorted, immutable block: key, two times, and the row with NULL for its values | It still has a name and a time for the error. A scan with `is_fresh` never visits the blocks, and a checkpoint shares them |
 | Retired | A version without a row, for up to a minute | It keeps the sample time, so a late duplicate neither registers the sensor again nor fires its rules twice |
 
-Superseded samples go to a ring for each table, linked for each sensor. History is that ring with a longer retention, and the state of a
+Superseded samples go to a ring for each table, linked for each sensor. [History](history.md) is that ring with a longer retention, and the state of a
 window is another array by sensor index.
 
 These options were compared by argument:

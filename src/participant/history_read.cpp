@@ -143,11 +143,13 @@ class HistoryReader {
 
 }  // namespace
 
-std::optional<HistoryPosition> read_history(RangeRead& read, ByteView key,
-                                            std::optional<HistoryPosition> position,
-                                            program::StoredRowBuffer& rows) {
-  HistoryReader reader(read, key, rows);
-  return position ? reader.resume(*position) : reader.start();
+bool try_read_history(RangeRead& read, const RangeRead::Continuation& start,
+                      program::StoredRowBuffer& rows) {
+  HistoryReader reader(read, start.next_key, rows);
+  if (const auto paused = start.history ? reader.resume(*start.history) : reader.start()) {
+    read.continuation = {start.next_key, start.first_row_count, paused};
+  }
+  return !read.continuation && !read.is_truncated && !read.failure;
 }
 
 }  // namespace firmdb::participant

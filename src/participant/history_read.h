@@ -5,11 +5,9 @@
 
 namespace firmdb::participant {
 
-/// Appends the samples of sensor `key` for the program::HistoryRange of `read`, from `position` if
-/// an earlier step has paused there. Returns where it pauses, or nullopt at the end or once `read`
-/// is truncated or has failed.
-std::optional<HistoryPosition> read_history(RangeRead& read, ByteView key,
-                                            std::optional<HistoryPosition> position,
-                                            program::StoredRowBuffer& rows);
+/// Appends the samples of the sensor `start.next_key` for the program::HistoryRange of `read`.
+/// Returns false if `read` has paused, is truncated or has failed.
+bool try_read_history(RangeRead& read, const RangeRead::Continuation& start,
+                      program::StoredRowBuffer& rows);
 
 }  // namespace firmdb::participant

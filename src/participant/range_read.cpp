@@ -220,6 +220,20 @@ void visit_sensors(RangeRead& read, program::KeyRangeView range, ByteWriter& scr
                       });
 }
 
+/// Sets `read.failure` if the table of `range` is dropped, or the snapshot is too old.
+[[gnu::always_inline]] inline void check_readable(RangeRead& read, program::KeyRangeView range) {
+  if (const program::TableId table = program::get_table_id(range.begin);
+      read.checked_table != table && !read.store.is_table_dropped(range.begin)) {
+    read.checked_table = table;
+    read.sensor_table = read.store.sensors.find_table(range.begin);
+  }
+  if (read.checked_table != program::get_table_id(range.begin)) {
+    read.failure = site::Cause::kTableDropped;
+  } else if (read.reader.position.first < read.store.get_oldest_readable()) {
+    read.failure = site::Cause::kConflict;
+  }
+}
+
 }  // namespace
 
 void RangeRead::count_row(ByteView row) {
@@ -248,16 +262,7 @@ void RangeRead::reset_size_limits() {
 
 void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
                            program::StoredRowBuffer* rows) {
-  if (const program::TableId table = program::get_table_id(range.begin);
-      checked_table != table && !store.is_table_dropped(range.begin)) {
-    checked_table = table;
-    sensor_table = store.sensors.find_table(range.begin);
-  }
-  if (checked_table != program::get_table_id(range.begin)) {
-    failure = site::Cause::kTableDropped;
-  } else if (reader.position.first < store.get_oldest_readable()) {
-    failure = site::Cause::kConflict;
-  }
+  check_readable(*this, range);
   if (failure) {
     return;
   }
@@ -270,14 +275,8 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
   std::optional<Continuation> resumed = std::exchange(continuation, std::nullopt);
   const bool has_history =
       rows != nullptr && std::holds_alternative<program::HistoryRange>(sample_filter);
-  const auto try_finish_history = [&](ByteView key, std::optional<HistoryPosition> position) {
-    if (const auto paused = read_history(*this, key, position, *rows)) {
-      continuation = {program::Key(key), first_row_count, paused};
-    }
-    return !continuation && !is_truncated && !failure;
-  };
   if (resumed && resumed->history) [[unlikely]] {
-    if (!try_finish_history(resumed->next_key, resumed->history) || range.is_point()) {
+    if (!try_read_history(*this, *resumed, *rows) || range.is_point()) {
       return;
     }
     resumed->next_key.push_back('\0');
@@ -312,9 +311,9 @@ void RangeRead::read_range(program::KeyRangeView range, std::uint32_t row_limit,
     }
     if (rows != nullptr) {
       rows->add_row(row);
-    }
-    if (has_history) [[unlikely]] {
-      return try_finish_history(key, std::nullopt);
+      if (has_history) [[unlikely]] {
+        return try_read_history(*this, {program::Key(key), first_row_count}, *rows);
+      }
     }
     return !failure && row_count - first_row_count != row_limit;
   };

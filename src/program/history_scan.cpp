@@ -259,7 +259,8 @@ void append_sensor_rows(Execution& execution, const Table& table, const StoredRo
     const char* end = nullptr;
     do {
       end = stored_rows.bytes.end() - stored.get_remaining().size();
-    } while (++stored != StoredRows::end() && is_history_row(*stored));
+      ++stored;
+    } while (stored != StoredRows::end() && is_history_row(*stored));
     sensor.cells[table.columns.size()] = make_text({std::exchange(begin, end), end});
   }
 }

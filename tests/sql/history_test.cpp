@@ -34,8 +34,9 @@ TEST_F(HistoryDefinitionTest, RejectsInvalidOptionsAndNames) {
            {"CREATE TABLE t " + reading + ", history = 'long')", "history must be an interval"},
            {"CREATE TABLE " + std::string(56, 't') + reading + ", history = '1s')", "55 bytes"},
            {"CREATE TABLE flow_history " + columns + ")", "both a table and the history of flow"},
-           {"CREATE TABLE t " + reading + "); CREATE TABLE t_history " + columns +
-                "); ALTER TABLE t SET (history = '1s')",
+           {fmt::format("CREATE TABLE t {}); CREATE TABLE t_history {}); "
+                        "ALTER TABLE t SET (history = '1s')",
+                        reading, columns),
             "both a table and the history of t"},
            {"ALTER TABLE flow SET (history = '0s')", "above 0"},
            {"ALTER TABLE flow SET (history = '1s', history = '2s')", "exactly one value"},

@@ -162,6 +162,58 @@ TEST_F(SensorStoreTest, SnapshotHasTheLoggedSamplesOfItsStart) {
   EXPECT_EQ(restored.state.rows.sensors.get_sensor_count(), kSensorCount);
 }
 
+/// The parameter is the percentage of the history that is discarded after the second chunk.
+class HistorySnapshotTest : public SensorStoreTest, public testing::WithParamInterface<int> {
+ public:
+  static constexpr std::uint64_t kSensorCount = 10;
+
+  void publish_frames(int frame_count) {
+    for (std::uint64_t index = 0; index < frame_count * kSensorCount; ++index) {
+      publish_sample(make_key(index % kSensorCount));
+    }
+  }
+
+  void discard_until(std::uint64_t timestamp) {
+    apply_record(ReadingReleaseRecord{kTable, {}, 0, {}, WallTime(Duration(timestamp))});
+    apply_record(ClockRecord{.oldest_readable = Timestamp{timestamp}});
+  }
+};
+
+TEST_P(HistorySnapshotTest, HasEverySampleThatIsNotDiscardedMeanwhile) {
+  publish_frames(1);
+  log_samples();
+  discard_until(0);
+  publish_frames(2000);
+  log_samples();
+  const auto expected = versions;
+  const std::uint64_t discarded_until = clock * GetParam() / 100;
+  publish_frames(3);
+
+  StateFixture restored;
+  SnapshotWriter writer(leader.state);
+  discard_samples();
+  for (int chunk_count = 0, is_last = 0; is_last == 0; ++chunk_count) {
+    publish_frames(100);
+    log_samples();
+    discard_until(chunk_count < 2 ? 0 : discarded_until);
+    ByteWriter chunk;
+    is_last = writer.write_chunk(chunk) ? 1 : 0;
+    ASSERT_TRUE(restore_chunk(restored.state, chunk.get_view()));
+  }
+  const SensorStore& sensors = restored.state.rows.sensors;
+  for (const auto& [key, samples] : expected) {
+    std::map<std::uint64_t, Bytes> found;
+    for (std::optional version = sensors.find_latest(key); version;
+         version = sensors.find_previous_sample(key, *version)) {
+      found.emplace(static_cast<std::uint64_t>(version->timestamp), version->row);
+    }
+    const auto first = samples.upper_bound(std::min(discarded_until, samples.rbegin()->first - 1));
+    EXPECT_TRUE(std::equal(first, samples.end(), found.begin(), found.end()));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Discarded, HistorySnapshotTest, testing::Values(0, 60, 120));
+
 TEST_F(SensorStoreTest, ReleaseKeepsOnlyTheListedColumns) {
   publish_sample(make_key(1));
   log_samples();
