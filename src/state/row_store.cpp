@@ -37,6 +37,9 @@ RowEntry& RowStore::find_or_insert_row(ByteView key, std::uint32_t key_hash) {
 
 RowEntry& RowStore::insert_row(ByteView key) {
   RowEntry& row = rows_.insert(key);
+  if (!key.empty()) {
+    first_key_bytes_.set(static_cast<unsigned char>(key.front()));
+  }
   // Loads and restores insert in key order.
   last_inserted_ =
       ordered_rows_.insert(last_inserted_ ? std::next(*last_inserted_) : ordered_rows_.end(), &row);

@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <bitset>
+
 #include "state/freed_deletes.h"
 #include "state/records.h"
 #include "state/row_memory.h"
@@ -44,9 +46,11 @@ class RowStore {
  public:
   using Map = StableMap<RowKey, RowEntry, ByteView>;
 
-  [[nodiscard]] const RowEntry* find_row(ByteView key) const { return rows_.find(key); }
+  [[nodiscard]] const RowEntry* find_row(ByteView key) const {
+    return may_contain(key) ? rows_.find(key) : nullptr;
+  }
   [[nodiscard]] const RowEntry* find_row(ByteView key, std::uint32_t key_hash) const {
-    return rows_.find(key, key_hash);
+    return may_contain(key) ? rows_.find(key, key_hash) : nullptr;
   }
   RowEntry& find_or_insert_row(ByteView key) { return find_or_insert_row(key, hash_key(key)); }
   /// `key_hash` is hash_key(key).
@@ -129,6 +133,10 @@ class RowStore {
   };
   using OrderedRows = absl::btree_set<RowEntry*, KeyOrder>;
 
+  /// A sensor's table seldom has a row, and looking for one would miss the cache.
+  [[nodiscard]] bool may_contain(ByteView key) const {
+    return key.empty() || first_key_bytes_[static_cast<unsigned char>(key.front())];
+  }
   /// Returns the position after the last of them.
   OrderedRows::const_iterator prefetch_rows(OrderedRows::const_iterator position,
                                             std::size_t row_count) const {
@@ -149,6 +157,8 @@ class RowStore {
 
   Map rows_;
   OrderedRows ordered_rows_;
+  /// Of every row that was ever inserted. That byte begins the id of its table.
+  std::bitset<256> first_key_bytes_;
   /// Set while the last change of `ordered_rows_` is an insertion.
   std::optional<OrderedRows::iterator> last_inserted_;
   /// No key below it is of a dropped table, except those with an overlay. nullopt: no key at all.
