@@ -42,6 +42,7 @@ class IntentIndex {
   ~IntentIndex();
 
   Map& get_blocks() { return blocks_; }
+  [[nodiscard]] const Map& get_blocks() const { return blocks_; }
   VersionBudget& get_version_budget() { return version_budget_; }
   /// Returns nullptr unless this site has voted yes and has learned no outcome.
   [[nodiscard]] PreparedAttempt* find_undecided(const AttemptId& id) const;

@@ -108,6 +108,25 @@ void Leader::handle_queued_messages() {
   queued_messages_.clear();
 }
 
+void Leader::prefetch_records(std::span<const state::Record> records) const {
+  absl::InlinedVector<const state::BlockId*, 24> blocks;
+  for (const state::Record& record : records) {
+    if (const auto* vote = std::get_if<state::VoteRecord>(&record)) {
+      blocks.push_back(&vote->header.id);
+    } else if (const auto* resolution = std::get_if<state::ResolveRecord>(&record)) {
+      blocks.push_back(&resolution->block);
+    }
+  }
+  for (const PrefetchStage stage : kPrefetchStages) {
+    for (const state::BlockId* block : blocks) {
+      intents_.get_blocks().prefetch(*block, stage);
+    }
+  }
+  for (const state::BlockId* block : blocks) {
+    intents_.prefetch_votes(*block, PrefetchStage::kBucket);
+  }
+}
+
 void Leader::prefetch_site_message(const site::Message& message, PrefetchStage stage) const {
   if (const auto* resolve = std::get_if<site::Resolve>(&message)) {
     voter_.prefetch_resolve(*resolve, stage);

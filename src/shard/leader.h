@@ -82,6 +82,7 @@ class Leader final : public state::StateObserver {
   [[nodiscard]] const site::MemoryLimit& get_memory_limit() const { return context_.memory_limit; }
   void describe_load(protocol::StatusReply& status) const;
 
+  void prefetch_records(std::span<const state::Record> records) const override;
   void on_vote_logged(const state::VoteRecord& record) override { voter_.on_vote_logged(record); }
   void on_resolution_logged(const state::ResolveRecord& record) override {
     voter_.on_resolution_logged(record);

@@ -88,6 +88,7 @@ void ShardState::apply_records(ByteView encoded, StateObserver& observer,
         prefetch_record(*this, record, stage);
       }
     }
+    observer.prefetch_records(records);
     for (const Record& record : records) {
       prefetch_contents(*this, record);
     }

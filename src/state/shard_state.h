@@ -46,6 +46,8 @@ class StateObserver {
  public:
   virtual ~StateObserver() = default;
 
+  /// Precedes the calls for `records`.
+  virtual void prefetch_records(std::span<const Record> /*records*/) const {}
   virtual void on_vote_logged(const VoteRecord& /*record*/) {}
   virtual void on_resolution_logged(const ResolveRecord& /*record*/) {}
   /// The row of write `index` of the ApplyRecord that is being applied, or nullptr to look it up.
