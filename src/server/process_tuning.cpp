@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -62,6 +63,12 @@ void prefault_heap([[maybe_unused]] std::size_t byte_count) {
   // Without reserved huge pages, mimalloc asks for transparent ones.
   mi_option_enable(mi_option_large_os_pages);
   std::vector<void*> blocks(byte_count / kBlockBytes);
+  // The first segment precedes that option too, and the allocator fills it first.
+  constexpr std::size_t kSegmentBytes = std::size_t{32} << 20U;
+  if (auto* const address = reinterpret_cast<char*>(blocks.data()); address != nullptr) {
+    ::madvise(address - (reinterpret_cast<std::uintptr_t>(address) % kSegmentBytes), kSegmentBytes,
+              MADV_HUGEPAGE);
+  }
   for (void*& block : blocks) {
     block = std::memset(mi_new(kBlockBytes), 0, kBlockBytes);
   }
