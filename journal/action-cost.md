@@ -148,13 +148,55 @@ instructions to an action (138,500 against 118,200), which a real leader's pacin
 | An evicted outcome is parsed in place, a batch's votes are looked up together, and children are prefetched | | 8.56 to 6.62 |
 | Long varints are read and written a word at a time | 111,400 with the three rows above | Not separable |
 
-Together they take an action from 65.4 to 59.5 us, with both builds running at the same time.
+Together they take an action from 65.4 to 59.5 us, in one pair of runs at the same time. Later pairs of runs differed by up to 25% in
+code that had not changed, so the instructions and each function's share are better evidence than that total.
+
+| Later step | Gain |
+|---|---|
+| No row lookup for a table that has never had a row, as a sensor's | The 0.2 us of that lookup for each action's readings |
+| A leader prefetches its votes for a batch of records | 0.86 to 0.58 us |
+| The allocator's first segment is on huge pages too: 76 MiB of a node's 88, instead of 56 | At most 2.4% of user time, which is the gain with all 88. In each of nine real runs, a third of the sites had that; six runs showed a gain |
 
 | Tried and dropped | Result |
 |---|---|
 | A stream takes a record in parts, without a temporary copy | 100 more instructions, and the same time |
 | Applying a write through raw pointers | 2,572 instructions against 2,567 |
+| Prefetching the rows of all queued prepares | 1.1 us, to save 0.55 |
+| Prefetching a reading's cache and episodes | No change in 3.6 us |
+| Huge pages beyond the prefaulted heap | 1.5% more of the user time, but one such fault [causes an election](process-tuning.md) |
+| 64-bit arithmetic for numerics (profiled, not built) | All of it is 0.6% of a hub's leader |
 | No compression of entries (profiled, not built) | LZ4 is 10% of the instructions but 3% of the time. A log of 540 bytes for each action instead of 235 costs about as much in encryption, checksums and writes |
 
 **Instructions mislead.** The write path runs at about 7 instructions a nanosecond. The time is in cache misses on the structures of an
 action, which is visited about ten times over 20 ms, with other work in between.
+
+### What stands in the way of 25 us
+
+The goal is missed by a factor of two. A hub's eight saturated leaders on a quiet machine, before these steps, with LTO and a profile:
+
+| Share of the thread | Work |
+|---|---|
+| About 33% | Sending datagrams |
+| 14.6% | Checks: the interpreter 8.7, then their children and validation |
+| 8.8% | Receiving datagrams and waiting |
+| 7.8% | Applying the log |
+| 6.7% | Readings and rules |
+| 4.0% | An action's template, commit plan and slot |
+| 3.5% | Decoding and handling other sites' messages |
+| 2.2% | Votes |
+| 2.0% | LZ4 |
+
+The actors are about half of such a leader, so removing all of their work for an action's own commit would not halve it. The larger ideas:
+
+| Not built | Most that it could save of 59.5 us, estimated from the profile |
+|---|---|
+| Followers keep votes, firings and outcomes as views of the entry | About 3 us. A follower must still parse each write to apply it, and followers are 26% busy where a hub's leaders are saturated |
+| Triggers compiled to a template | 0.7 us |
+| A leader does not decode what it has just encoded | About 1 us: its own prepares, and the records that it applies |
+| One record that resolves a vote and applies it | 0.5 us |
+| Ordered rows with their keys in the tree, for a check's range read | 0.4 us, for 16 more bytes in each row |
+
+They sum to a tenth. A leader's profile has over a hundred parts of 0.1 to 0.8 us.
+
+One cost grows under overload: `OutcomeStore::find_outcome()` scans its ring. It took 27% of the servers' time in one run in which
+overloaded clients asked for their unknown outcomes. It has no index yet.
