@@ -157,6 +157,8 @@ code that had not changed, so the instructions and each function's share are bet
 | A leader prefetches its votes for a batch of records | 0.86 to 0.58 us |
 | The allocator's first segment is on huge pages too: 76 MiB of a node's 88, instead of 56 | At most 2.4% of user time, which is the gain with all 88. In each of nine real runs, a third of the sites had that; six runs showed a gain |
 
+With these and the features that were added meanwhile, such as the ledger for [a site's recovery](../docs/site-recovery.md), an action takes 115,800 instructions.
+
 | Tried and dropped | Result |
 |---|---|
 | A stream takes a record in parts, without a temporary copy | 100 more instructions, and the same time |
