@@ -198,3 +198,13 @@ Refusing those readings would raise the figure, but a rule of low criticality wo
 |---|---|---|
 | The restart budget | One row at 2, 10 and 100 times its capacity has 100, 102 and 97%, against 100, 105 and 100%. A restart locks its reads, so the lock queue bounds it | Deleted. A class that is shed does not restart |
 | The exemption of rare rules | Not measured. A rule's own waiters are fair among rules, but a firing for another site has none, and the shared clock would skip it behind any storm | Kept |
+
+### On a quiet machine
+
+One run at 9ca6e28, which lacks the timeout's report and the last change of expiry skips, passed 22 of 30 steps. `docs/performance.md` has its misses. `storm` passed, with 100% of the top class and a p99 of 26.8 ms.
+The other peaks a second were: `clients` 248,000, `calls` 111,000, `votes` 38,000, `reads` 19,600, `programs` 428, `statements` 9,600, `row` and `lock` 21, `log` 3,300, `link` 993 and `subscribers` 89,000.
+
+**Wrong guess:** the loaded host's shares would hold. Its peaks were up to half as high, which flattered them: `firings` at twice its peak has 54%, not 107%.
+
+`readings` and `sensors` are unexplained. In a lasting overload the backlog is limited to 7.5 ms, so it collapses fewer samples than at the peak. Two alternating runs with 25 ms could not tell, under up to 6 cores of steal.
+The late outcomes of `firings` probably come from the onset: before the first refusal, a backlog grows for half of `valid_for`, and takes three times as long to store.
