@@ -159,6 +159,7 @@ ShardId read_identity_shard(const FileLogStoreOptions& options) {
       std::stoi(match[1]) > kFormatVersion) {
     throw std::runtime_error("it has no IDENTITY file of a format that this build reads");
   }
+  check_version(options);
   return make_shard_id(static_cast<SiteId>(std::stoi(match[2])),
                        static_cast<ShardIndex>(match[3].matched ? std::stoi(match[3]) : 0));
 }

@@ -10,7 +10,7 @@ namespace firmdb::storage {
 /// it belongs to another cluster or node, or has a format or version that this build lacks.
 File open_data_directory(const FileLogStoreOptions& options);
 
-/// Throws std::runtime_error unless the directory has an IDENTITY of a known format version.
+/// Throws std::runtime_error unless the directory has a format and a version of this build.
 ShardId read_identity_shard(const FileLogStoreOptions& options);
 
 // These require the open directory.

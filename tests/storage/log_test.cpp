@@ -282,6 +282,12 @@ TEST_F(FormatVersionTest, OpensOnlyWithTheAcceptedClusterVersion) {
   EXPECT_EQ(read_entry(1, 3), make_payload(1, 3));
 }
 
+TEST_F(FormatVersionTest, ReaderRefusesALaterClusterVersion) {
+  raise_accepted_version(options_, get_build_versions().max + 1);
+  EXPECT_THAT([&] { read_data_directory(options_.directory, [](auto&&...) {}); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("install the newer release")));
+}
+
 TEST_F(FormatVersionTest, RefusesVersion1) {
   test_support::write_file(identity_path_, format_identity(1));
   EXPECT_THAT(try_reopen(), HasSubstr("data format 1, but this build opens only formats 2 to 5"));
