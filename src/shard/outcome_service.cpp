@@ -62,6 +62,12 @@ Decision OutcomeService::explain_missing_outcome(const TransactionId& id, WallTi
                       "the transaction may precede the site's restore, and a backup has no "
                       "outcomes"}};
   }
+  // A site on empty disks cannot tell whether it has a predecessor.
+  if (!is_closed && context_.state.catalog.get_version() == 0) {
+    return {.error = {Reason::kNotRetained,
+                      "the site has no definitions, so the transaction may precede the loss of "
+                      "its disks"}};
+  }
   // Invariant: no leader starts a transaction whose deadline the logged horizon has reached,
   // or whose id is fenced.
   if (id.get_client_deadline() <= horizon || is_fenced(context_, id)) {

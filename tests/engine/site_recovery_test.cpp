@@ -99,6 +99,18 @@ TEST_F(SiteRecoveryTest, BackupLosesExactlyTheReportedCommits) {
   EXPECT_EQ(get_load(0, 1), kInitialLoad - 2);
 }
 
+TEST_F(SiteRecoveryTest, EmptySiteDoesNotDenyACommitOfItsPredecessor) {
+  const Submission submission = commit_sql(0, "CALL shed_pair(0, 1)");
+  destroy_site(0);
+  run_for(5s);
+  const auto result =
+      clients[1]->run_request<Result<Outcome>>(&client::ClientCore::get_outcome, submission.id);
+  const Decision& decision = std::get<Outcome>(result).decision;
+  EXPECT_EQ(decision.status, Status::kOutcomeUnknown);
+  EXPECT_EQ(decision.error.reason, Reason::kNotRetained);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 1);
+}
+
 TEST_F(SiteRecoveryTest, ReplicaThatIsOneCommitBehindLosesThatCommit) {
   Node& follower = get_follower(3);
   commit_sql(0, "CALL shed_pair(0, 1)");
