@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "sim/catalog_simulation.h"
 #include "sim/recovery_simulation.h"
 #include "sim/scale.h"
 #include "sim/seed_runner.h"
@@ -17,7 +18,7 @@ constexpr std::array kVariantNames{
     "standard",     "dense_faults",       "full_blocks", "contended_guards", "protection_schemes",
     "partitions",   "one_fault",          "two_faults",  "retries",          "sensor_retirement",
     "history",      "speculative_guards", "membership",  "upgrade",          "wide_sheds",
-    "live_sensors", "site_recovery",      "signals"};
+    "live_sensors", "site_recovery",      "signals",     "catalog_moves"};
 
 struct CommandOptions {
   std::string seeds;
@@ -56,6 +57,9 @@ int run_seed_range(const CommandOptions& options) {
     Scenario scenario =
         draw_scenario(seed, options.duration_ms * 1ms, options.variant, options.sharded_ratio);
     scenario.cluster.is_tracing = options.is_tracing;
+    if (options.variant == Variant::kCatalogMoves) {
+      return CatalogSimulation(scenario).run();
+    }
     return options.variant == Variant::kSiteRecovery ? RecoverySimulation(scenario).run()
                                                      : Simulation(scenario).run();
   };

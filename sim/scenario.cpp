@@ -269,6 +269,16 @@ void use_spare_nodes(ClusterOptions& cluster) {
   cluster.spare_count = 3;
 }
 
+void use_control_site(Random& random, Scenario& scenario) {
+  ClusterOptions& cluster = scenario.cluster;
+  while (cluster.site_count < 4 || cluster.replica_count != 3) {
+    cluster = draw_cluster(random);
+  }
+  cluster.has_control_site = true;
+  scenario.faults.kinds.push_back(FaultKind::kSitePartition);
+  scenario.faults.kinds.push_back(FaultKind::kLinkCut);
+}
+
 void use_partitions(Random& random, Scenario& scenario) {
   ClusterOptions& cluster = scenario.cluster;
   while (cluster.site_count < 4) {
@@ -378,6 +388,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
     scenario.cluster.next_version_ratio = random.draw_choice({0.0, 0.7, 1.0});
   } else if (variant == Variant::kSiteRecovery) {
     use_site_losses(random, scenario);
+  } else if (variant == Variant::kCatalogMoves) {
+    use_control_site(random, scenario);
   } else if (variant == Variant::kPartitions) {
     use_partitions(random, scenario);
   } else if (variant == Variant::kOneFault || variant == Variant::kTwoFaults) {

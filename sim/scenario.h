@@ -87,6 +87,8 @@ enum class Variant : std::uint8_t {
   kSiteRecovery,
   /// Rules with windows, settings and delayed steps.
   kSignals,
+  /// DDL races with moves of the catalog, among the seed's faults. CatalogSimulation runs it.
+  kCatalogMoves,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

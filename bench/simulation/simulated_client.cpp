@@ -116,6 +116,9 @@ class SimulatedClient final : public Client {
                            Callback<Result<DefinitionResult>> callback) override {
     run_request(&ClientCore::restore_definitions, callback, definitions);
   }
+  void move_catalog(SiteId site, Callback<Result<DefinitionResult>> callback) override {
+    run_request(&ClientCore::move_catalog, callback, site);
+  }
   void describe_snapshot(SnapshotRequest request,
                          Callback<Result<SnapshotState>> callback) override {
     run_request(&ClientCore::describe_snapshot, callback, request);
@@ -129,6 +132,9 @@ class SimulatedClient final : public Client {
   [[nodiscard]] WallTime get_site_time() const override {
     const Instant now = process_.get_process().read_clocks();
     return process_.get_core().get_site_time(now.monotonic).value_or(now.wall);
+  }
+  [[nodiscard]] SiteId get_catalog_site() const override {
+    return process_.get_core().get_catalog_site();
   }
   [[nodiscard]] std::uint64_t get_catalog_version() const override {
     return process_.get_core().get_catalog_version();

@@ -155,6 +155,9 @@ class Client {
   /// and compiles them like stored ones. It assigns new ids, and replaces only rules.
   virtual void restore_definitions(std::vector<CatalogDefinition> definitions,
                                    Callback<Result<DefinitionResult>> callback) = 0;
+  /// For administrators. Makes `site` order DDL, by a catalog version that changes no definition.
+  /// The catalog cannot change while that site has no leader.
+  virtual void move_catalog(SiteId site, Callback<Result<DefinitionResult>> callback) = 0;
   /// For `firmdb site recover`, which defines the bytes of `request` and of the reply.
   virtual void run_recovery_step(SiteId site, ShardIndex shard_index, std::string request,
                                  Callback<Result<std::string>> callback) = 0;
@@ -170,6 +173,8 @@ class Client {
   [[nodiscard]] virtual WallTime get_site_time() const = 0;
   /// The highest catalog version that this client has seen.
   [[nodiscard]] virtual std::uint64_t get_catalog_version() const = 0;
+  /// The site that orders DDL, as the home site last reported it.
+  [[nodiscard]] virtual SiteId get_catalog_site() const = 0;
   /// Grows when a site turns out to be erased or restored. Catalog versions, ids and sequence
   /// numbers from before then mean nothing.
   [[nodiscard]] virtual std::uint64_t get_history_loss_count() const = 0;

@@ -220,6 +220,8 @@ struct NodeStatus {
   Versions versions;
   /// A digest of the node's state has differed from its leader's.
   bool is_diverged = false;
+  /// The site that orders the successor of `catalog_version`.
+  SiteId catalog_site = 0;
 };
 
 enum class StreamId : std::uint64_t {};

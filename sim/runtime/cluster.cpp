@@ -22,6 +22,10 @@ Topology make_topology(const ClusterOptions& options) {
       shard.replica_locations.push_back(
           options.placement == Placement::kSameSite ? site : sites[replica % sites.size()]);
     }
+    if (options.has_control_site && site + 1 == options.site_count) {
+      shard.is_control = true;
+      std::iota(shard.replica_locations.begin(), shard.replica_locations.end(), SiteId{0});
+    }
     topology.emplace_back(site < options.shard_counts.size() ? options.shard_counts[site] : 1U,
                           shard);
     sites.resize(std::min(sites.size(), options.neighbor_count + 1));

@@ -33,6 +33,8 @@ struct ClusterOptions {
   ReplicaIndex spare_count = 0;
   /// The probability that a node first starts with the binary of sim/next_version.
   double next_version_ratio = 0;
+  /// The last site is a control site, whose replicas are at the sites from 0 on.
+  bool has_control_site = false;
 };
 
 class Cluster {

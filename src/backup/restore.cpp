@@ -43,8 +43,9 @@ void check_target_cluster(Client& client, const BackupHeader& header) {
   if (!used_shard) {
     return;
   }
-  // The catalog's shard has lost its disks, and could not return a version that a sibling reports.
-  if (*used_shard != protocol::kCatalogShard) {
+  // The first shard of site 0 has lost its disks, and could not return a version that a sibling
+  // reports.
+  if (*used_shard != get_first_shard(0)) {
     throw std::runtime_error(fmt::format(
         "the cluster is not new: site {} has had definitions, and may have commits that the "
         "backup lacks; save them with `firmdb backup --skip-site` or `--skip-shard`, and restore "

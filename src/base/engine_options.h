@@ -17,6 +17,8 @@ struct ShardTopology {
   std::vector<ShardId> neighbors;
   /// The indexes of `replica_locations` that have no replica.
   ReplicaSet removed_replicas;
+  /// The shard exists to order the catalog, so it is no witness and runs no timer rule.
+  bool is_control = false;
 
   /// The replicas that the cluster file lists. The shard's log says which of them vote.
   [[nodiscard]] ReplicaSet get_replicas() const {

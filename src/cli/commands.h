@@ -22,6 +22,7 @@ void add_transfer_leadership_command(CLI::App& app);
 void add_replica_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_site_command(CLI::App& app);
+void add_catalog_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_check_rules_command(CLI::App& app);
@@ -34,8 +35,9 @@ inline constexpr std::array kCommandFactories = {
     add_dashboard_command,   add_connect_command,
     add_credentials_command, add_transfer_leadership_command,
     add_replica_command,     add_upgrade_command,
-    add_site_command,        add_backup_command,
-    add_restore_command,     add_check_rules_command,
+    add_site_command,        add_catalog_command,
+    add_backup_command,      add_restore_command,
+    add_check_rules_command,
 };
 
 }  // namespace firmdb::cli

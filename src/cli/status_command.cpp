@@ -48,6 +48,19 @@ std::vector<NodeReport> collect_reports(const launcher::StatusProbe& probe,
   return reports;
 }
 
+/// According to the latest catalog version. nullopt: no node has answered.
+std::optional<SiteId> find_catalog_site(const std::vector<NodeReport>& reports) {
+  const NodeStatus* latest = nullptr;
+  for (const NodeReport& report : reports) {
+    const auto* status = std::get_if<NodeStatus>(&report.status);
+    if (status != nullptr &&
+        (latest == nullptr || status->catalog_version > latest->catalog_version)) {
+      latest = status;
+    }
+  }
+  return latest != nullptr ? std::optional(latest->catalog_site) : std::nullopt;
+}
+
 Json make_node_json(const config::ReplicaConfig& replica, const NodeReport& report) {
   Json node = {
       {"site", report.node.site},       {"shard", report.node.shard_index},
@@ -86,6 +99,9 @@ void print_json(const config::ClusterConfig& config, const std::vector<NodeRepor
                    {"health", to_string(diagnosis.health)},
                    {"problems", diagnosis.problems},
                    {"operations", diagnosis.operations}};
+  if (const std::optional<SiteId> site = find_catalog_site(reports)) {
+    document["catalog_site"] = *site;
+  }
   for (const NodeReport& report : reports) {
     document["nodes"].push_back(make_node_json(config.get_replica(report.node), report));
   }
@@ -114,6 +130,9 @@ void print_table(const config::ClusterConfig& config, const std::vector<NodeRepo
     }
   }
   fmt::print("\n");
+  if (const std::optional<SiteId> site = find_catalog_site(reports)) {
+    fmt::print("Site {} orders the catalog.\n", *site);
+  }
   for (const std::string& problem : diagnosis.problems) {
     fmt::print("- {}\n", problem);
   }

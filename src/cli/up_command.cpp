@@ -38,6 +38,7 @@ struct LayoutOptions {
   std::optional<unsigned> replica_count;
   std::optional<std::uint16_t> first_port;
   std::optional<std::string> shard_counts;
+  bool has_control_site = false;
 
   bool operator==(const LayoutOptions&) const = default;
 };
@@ -60,14 +61,18 @@ std::string format_dashboard_hint(const config::ClusterConfig& /*config*/,
 
 bool matches_layout(const config::ClusterConfig& config, const LayoutOptions& layout) {
   const auto has_replica_count = [&](ShardId shard) {
-    return config.get_replicas(shard).size() == layout.replica_count;
+    return config.sites[get_site(shard)].is_control ||
+           config.get_replicas(shard).size() == layout.replica_count;
   };
   const auto has_shard_counts = [&](const std::string& text) {
     return std::ranges::equal(
         config::parse_shard_counts(text, static_cast<SiteId>(config.sites.size())), config.sites,
         {}, {}, [](const config::SiteConfig& site) { return site.shards.size(); });
   };
-  return (!layout.site_count || layout.site_count == config.sites.size()) &&
+  const bool has_control_site = config.sites.back().is_control;
+  return (!layout.site_count ||
+          layout.site_count == config.sites.size() - (has_control_site ? 1 : 0)) &&
+         (!layout.has_control_site || has_control_site) &&
          (!layout.replica_count || std::ranges::all_of(config.list_shards(), has_replica_count)) &&
          (!layout.shard_counts || has_shard_counts(*layout.shard_counts)) &&
          (layout.first_port.value_or(0) == 0 ||
@@ -81,19 +86,26 @@ std::optional<config::ClusterConfig> make_new_config(const UpArguments& argument
       (layout != LayoutOptions() || arguments.cluster_file == kDefaultClusterFile)) {
     const config::LocalLayout defaults;
     const SiteId site_count = layout.site_count.value_or(defaults.site_count);
-    return config::make_local_config(
+    config::ClusterConfig config = config::make_local_config(
         {.site_count = site_count,
          .replica_count =
              static_cast<ReplicaIndex>(layout.replica_count.value_or(defaults.replica_count)),
          .first_port = layout.first_port.value_or(defaults.first_port),
          .shard_counts = config::parse_shard_counts(layout.shard_counts.value_or(""), site_count)});
+    if (layout.has_control_site) {
+      if (site_count < 3) {
+        throw CLI::ValidationError("--control-site",
+                                   fmt::format("requires at least 3 sites, not {}", site_count));
+      }
+      config::append_control_site(config);
+    }
+    return config;
   }
   if (!matches_layout(config::load_cluster_config(arguments.cluster_file), layout)) {
-    throw std::runtime_error(
-        fmt::format("{} exists and differs from --sites, --shards, --replicas or --first-port; "
-                    "omit them to start that "
-                    "cluster, or create another with --cluster DIRECTORY/cluster.toml",
-                    arguments.cluster_file.string()));
+    throw std::runtime_error(fmt::format(
+        "{} exists and differs from --sites, --shards, --replicas, --control-site or --first-port; "
+        "omit them to start that cluster, or create another with --cluster DIRECTORY/cluster.toml",
+        arguments.cluster_file.string()));
   }
   return std::nullopt;
 }
@@ -201,6 +213,8 @@ void add_up_command(CLI::App& app) {
       ->default_str(std::to_string(defaults.site_count));
   layout.add_option("--shards", arguments->layout.shard_counts, "Sites with several shards")
       ->type_name("SITE=COUNT,...");
+  layout.add_flag("--control-site", arguments->layout.has_control_site,
+                  "Add a site that orders DDL, with a replica at each of the first three");
   layout.add_option("--replicas", arguments->layout.replica_count, "Replicas of each shard")
       ->check(CLI::IsMember({1, 3, 5}))
       ->default_str(std::to_string(defaults.replica_count));

@@ -37,7 +37,8 @@ NodeStatus to_node_status(protocol::StatusReply& reply, protocol::Term term) {
           std::move(reply.membership),
           reply.layout_digest,
           reply.versions,
-          reply.is_diverged};
+          reply.is_diverged,
+          reply.catalog_site};
 }
 
 class Core final : public ClientCore {
@@ -144,14 +145,22 @@ class Core final : public ClientCore {
 
   void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback,
                          Instant now) override {
-    submit_script(std::move(script), false, std::move(callback), now);
+    submit_script({.script = std::move(script)}, std::move(callback), now);
   }
 
   void restore_definitions(std::vector<CatalogDefinition> definitions,
                            Callback<Result<DefinitionResult>> callback, Instant now) override {
-    submit_script(
-        encode_bytes(to_catalog_source({.definitions = std::move(definitions)}).definitions), true,
-        std::move(callback), now);
+    submit_script({.script = encode_bytes(
+                       to_catalog_source({.definitions = std::move(definitions)}).definitions),
+                   .is_restore = true},
+                  std::move(callback), now);
+  }
+
+  void move_catalog(SiteId site, Callback<Result<DefinitionResult>> callback,
+                    Instant now) override {
+    if (find_shard(site, 0, callback)) {
+      submit_script({.next_site = site}, std::move(callback), now);
+    }
   }
 
   void fetch_catalog(Callback<Result<CatalogSnapshot>> callback, Instant now) override {
@@ -331,6 +340,8 @@ class Core final : public ClientCore {
     return context_.get_catalog_version();
   }
 
+  [[nodiscard]] SiteId get_catalog_site() const override { return context_.get_catalog_site(); }
+
   [[nodiscard]] std::uint64_t get_history_loss_count() const override {
     return history_loss_count_;
   }
@@ -392,22 +403,19 @@ class Core final : public ClientCore {
   }
 
  private:
-  void submit_script(std::string script, bool is_restore,
-                     Callback<Result<DefinitionResult>> callback, Instant now) {
+  void submit_script(protocol::Define request, Callback<Result<DefinitionResult>> callback,
+                     Instant now) {
     context_.set_time(now.monotonic);
     const Duration timeout = context_.get_options().request_timeout;
     // The last tenth of the timeout covers the log write, the reply and the clock error.
     const MonotonicTime deadline = now.monotonic + (timeout * 9 / 10);
-    const auto submit = [this, now, timeout, deadline, is_restore, change_id = random_(),
-                         script = std::make_shared<std::string>(std::move(script))](
+    request.change_id = random_();
+    const auto submit = [this, now, timeout, deadline,
+                         define = std::make_shared<protocol::Define>(std::move(request))](
                             Callback<Result<DefinitionResult>> on_result) {
-      const WallTime site_deadline =
-          get_site_time(deadline).value_or(now.wall + (deadline - now.monotonic));
-      submit_definitions(context_, requests_, tables_,
-                         {.change_id = change_id,
-                          .script = *script,
-                          .deadline = site_deadline,
-                          .is_restore = is_restore},
+      define->deadline = get_site_time(deadline).value_or(now.wall + (deadline - now.monotonic));
+      define->writer = context_.get_catalog_writer();
+      submit_definitions(context_, requests_, tables_, *define,
                          now.monotonic + timeout - context_.get_time(), std::move(on_result));
     };
     submit(
@@ -438,7 +446,7 @@ class Core final : public ClientCore {
   /// is sent again, because its effect may be in the data without the shard's knowledge.
   void handle_history_loss(ShardId shard) {
     HomeShard* const home = homes_.find_shard(shard);
-    if (home != nullptr || shard == protocol::kCatalogShard) {
+    if (home != nullptr || shard == context_.get_catalog_writer().get_shard()) {
       context_.reset_catalog_version();
     }
     ++history_loss_count_;
@@ -510,6 +518,7 @@ class Core final : public ClientCore {
     HomeShard* const home = homes_.find_shard(shard);
     if (home != nullptr && info.is_leader && !info.error && term == session.get_leader_term()) {
       context_.observe_catalog_version(info.catalog_version);
+      context_.set_catalog_writer(info.catalog_writer);
       publisher_.refresh_routes();
       home->clock.set_step_offset(session.get_step_offset().value_or(Duration()));
       if (info.hello_sent_at) {

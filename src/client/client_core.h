@@ -97,6 +97,8 @@ class ClientCore : public Actor {
                                 Callback<std::optional<Error>> callback, Instant now) = 0;
   virtual void restore_definitions(std::vector<CatalogDefinition> definitions,
                                    Callback<Result<DefinitionResult>> callback, Instant now) = 0;
+  virtual void move_catalog(SiteId site, Callback<Result<DefinitionResult>> callback,
+                            Instant now) = 0;
   virtual void describe_snapshot(SnapshotRequest request, Callback<Result<SnapshotState>> callback,
                                  Instant now) = 0;
 
@@ -122,6 +124,8 @@ class ClientCore : public Actor {
   [[nodiscard]] virtual std::optional<WallTime> get_site_time(MonotonicTime now) const = 0;
   /// Thread-safe.
   [[nodiscard]] virtual std::uint64_t get_catalog_version() const = 0;
+  /// Thread-safe.
+  [[nodiscard]] virtual SiteId get_catalog_site() const = 0;
   /// Thread-safe.
   [[nodiscard]] virtual std::uint64_t get_history_loss_count() const = 0;
   [[nodiscard]] virtual LayoutReport get_layout_report() const = 0;

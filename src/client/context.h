@@ -77,6 +77,14 @@ class Context {
   [[nodiscard]] program::CatalogVersion get_catalog_version() const { return catalog_version_; }
   void observe_catalog_version(program::CatalogVersion version);
   void reset_catalog_version() { catalog_version_ = 0; }
+  /// Where DDL is sent first. An outdated writer redirects it.
+  [[nodiscard]] program::CatalogWriter get_catalog_writer() const { return catalog_writer_; }
+  /// Thread-safe.
+  [[nodiscard]] SiteId get_catalog_site() const { return catalog_site_; }
+  void set_catalog_writer(program::CatalogWriter writer) {
+    catalog_writer_ = writer;
+    catalog_site_ = writer.site;
+  }
 
   /// Orders the client's later transactions and scans after `timestamp`, on every shard.
   void observe_timestamp(Timestamp timestamp) {
@@ -122,6 +130,8 @@ class Context {
   bool has_new_outage_ = false;
   std::vector<std::function<void()>> deferred_;
   std::atomic<program::CatalogVersion> catalog_version_ = 0;
+  program::CatalogWriter catalog_writer_;
+  std::atomic<SiteId> catalog_site_ = 0;
 };
 
 /// Calls `function` unless it is empty.

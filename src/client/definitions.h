@@ -10,8 +10,8 @@ inline constexpr std::size_t kMaxScriptBytes = protocol::kMaxRequestBytes - 64;
 /// A longer sequence of definitions is applied in scripts of about this size.
 inline constexpr std::size_t kScriptPartBytes = std::size_t{256} << 10U;
 
-/// Sends `request` to the catalog site, then waits until each shard has the new version or times
-/// out.
+/// Sends `request` to its writer and follows redirects, then waits until each shard has the new
+/// version or is unreachable.
 void submit_definitions(Context& context, RequestTable& requests, TableCache& tables,
                         protocol::Define request, Duration timeout,
                         Callback<Result<DefinitionResult>> callback);

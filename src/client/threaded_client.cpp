@@ -220,6 +220,10 @@ class ThreadedClient final : public Client, private IoSource {
     enqueue_command(&ClientCore::restore_definitions, std::move(definitions), std::move(callback));
   }
 
+  void move_catalog(SiteId site, Callback<Result<DefinitionResult>> callback) override {
+    enqueue_command(&ClientCore::move_catalog, site, std::move(callback));
+  }
+
   void describe_snapshot(SnapshotRequest request,
                          Callback<Result<SnapshotState>> callback) override {
     enqueue_command(&ClientCore::describe_snapshot, request, std::move(callback));
@@ -236,6 +240,8 @@ class ThreadedClient final : public Client, private IoSource {
     const std::optional<WallTime> site_time = core_->get_site_time(read_monotonic_clock());
     return site_time ? *site_time : net::read_wall_clock();
   }
+
+  [[nodiscard]] SiteId get_catalog_site() const override { return core_->get_catalog_site(); }
 
   [[nodiscard]] std::uint64_t get_catalog_version() const override {
     return core_->get_catalog_version();

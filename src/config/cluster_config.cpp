@@ -124,6 +124,18 @@ ClusterConfig make_local_config(const LocalLayout& layout, std::optional<Network
   return config;
 }
 
+void append_control_site(ClusterConfig& config) {
+  constexpr SiteId kCenterCount = 3;
+  FIRMDB_ASSERT(config.sites.size() >= kCenterCount && !config.network);
+  std::uint16_t port = config.get_replica(config.list_nodes().back()).address.port;
+  ShardConfig replicas;
+  for (SiteId location = 0; location < kCenterCount; ++location) {
+    port += port == 0 ? 0 : 1;
+    replicas.push_back({.address = {.port = port}, .location = location});
+  }
+  config.sites.push_back({.shards = {std::move(replicas)}, .is_control = true});
+}
+
 std::vector<ShardIndex> parse_shard_counts(std::string_view text, SiteId site_count) {
   std::vector<ShardIndex> shard_counts(site_count, 1);
   const std::vector<std::string> items = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
@@ -182,6 +194,7 @@ Topology derive_topology(const ClusterConfig& config) {
     }
     topology[shard].removed_replicas =
         make_replica_range(locations.size()) - config.get_replicas(shard);
+    topology[shard].is_control = config.sites[get_site(shard)].is_control;
   }
   add_neighbors(topology, neighbors);
   return topology;

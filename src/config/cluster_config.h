@@ -44,6 +44,8 @@ struct SiteConfig {
   std::vector<SiteId> neighbors;
   /// Expected round trip to each site. Empty: from [network], or else by distance in index.
   std::vector<double> rtt_ms;
+  /// See ShardTopology::is_control. At most one site has it.
+  bool is_control = false;
 };
 
 /// The [process] table. journal/process-tuning.md has the measurements behind the defaults.
@@ -108,6 +110,10 @@ std::vector<ShardIndex> parse_shard_counts(std::string_view text, SiteId site_co
 /// `network`, if set, has layout.site_count sites.
 ClusterConfig make_local_config(const LocalLayout& layout,
                                 std::optional<NetworkModel> network = std::nullopt);
+
+/// Appends a control site on loopback, with a replica at each of the first three sites, which must
+/// exist. Its ports follow the last node's, or are 0 like that one. Requires no `network`.
+void append_control_site(ClusterConfig& config);
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path);
 /// `path` is used for errors and relative directories only.

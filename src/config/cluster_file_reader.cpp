@@ -80,6 +80,12 @@ class SiteReader {
     } else {
       config.shards.push_back(read_shard(table.get_value("replicas"), site));
     }
+    if (const auto control = table.find_value("control"); control && control->get_boolean()) {
+      if (std::exchange(has_control_site_, true)) {
+        control->throw_error("can be true for only one site");
+      }
+      config.is_control = true;
+    }
     if (const auto neighbors = table.find_value("neighbors")) {
       config.neighbors = read_neighbors(*neighbors, site);
     }
@@ -159,6 +165,7 @@ class SiteReader {
 
   std::size_t site_count_;
   std::set<Address> used_addresses_;
+  bool has_control_site_ = false;
   /// Set by the first numeric address.
   std::optional<bool> uses_ipv6_;
 };

@@ -34,6 +34,9 @@ std::string format_replicas(const ShardConfig& replicas, std::size_t site_index,
 
 std::string format_site(const SiteConfig& site, std::size_t site_index) {
   std::string text = fmt::format("\n[[sites]]\nid = {}\n", site_index);
+  if (site.is_control) {
+    text += "control = true\n";
+  }
   if (site.shards.size() == 1) {
     text += fmt::format("replicas = {}\n", format_replicas(site.shards.front(), site_index, ""));
   } else {

@@ -77,14 +77,16 @@ session::CatalogPointer ClusterAccess::fetch_login_catalog(SiteId home_site) {
       return;
     }
   };
-  if (home_site != protocol::kCatalogSite) {
-    adopt_newer_catalog(protocol::kCatalogSite);
+  const Client& client = *get_administrator(home_site).client;
+  const SiteId catalog_site = client.get_catalog_site();
+  if (home_site != catalog_site) {
+    adopt_newer_catalog(catalog_site);
   }
-  const SiteId site_count = get_administrator(home_site).client->get_site_count();
+  const SiteId site_count = client.get_site_count();
   for (SiteId offset = 1;
        catalog->source.version == 0 && offset < site_count && offset <= kMaxConfirmingSiteCount;
        ++offset) {
-    if (const SiteId site = (home_site + offset) % site_count; site != protocol::kCatalogSite) {
+    if (const SiteId site = (home_site + offset) % site_count; site != catalog_site) {
       adopt_newer_catalog(site);
     }
   }

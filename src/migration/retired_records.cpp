@@ -11,6 +11,12 @@ void load_retired(state::ShardState& shard, const Format4ReadingRecord& record) 
   shard.rows.sensors.add_sample({record.key, record.row, record.timestamp, record.expires_at});
 }
 
+// Formats 3 and 4 have the layout of format 2. A snapshot item precedes the event batches, so it
+// settles none.
+void load_retired(state::ShardState& shard, const format2::CatalogChunk& chunk) {
+  apply_record(shard, convert_catalog_chunk(chunk));
+}
+
 void load_retired(state::ShardState& shard, const Format3PeerPointRecord& record) {
   apply_record(shard, state::PeerPointRecord{record.shard, record.point.convert_point()});
 }

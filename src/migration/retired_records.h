@@ -2,6 +2,7 @@
 // They are only read.
 #pragma once
 
+#include "migration/format2_records.h"
 #include "migration/format4_events.h"
 #include "migration/format4_firings.h"
 #include "state/snapshot_items.h"
@@ -41,6 +42,7 @@ using RetiredRecord = TaggedVariant<             //
     Tagged<8, format4::BlockRecord>,             //
     Tagged<11, format4::FinishRecord>,           //
     Tagged<13, format4::HandoffRecord>,          //
+    Tagged<18, format2::CatalogChunk>,           //
     Tagged<20, Format4EventPolicy>,              //
     Tagged<23, Format3ArmingRecord>,             //
     Tagged<29, Format3PeerPointRecord>,          //
@@ -73,6 +75,7 @@ struct Format4History {
 };
 
 using RetiredItem = TaggedVariant<          //
+    Tagged<1, format2::CatalogChunk>,       //
     Tagged<4, format4::HomeBlockItem>,      //
     Tagged<7, format4::FiringItem>,         //
     Tagged<8, format4::BasicEpisodesItem>,  //

@@ -44,7 +44,7 @@ struct CheckedChange {
   std::uint64_t checked_version = 0;
 };
 
-/// The losses of a right to arm, oldest first. Only site 0 makes a new version.
+/// The losses of a right to arm, oldest first. Only the CatalogWriter makes a new version.
 struct RevocationList {
   /// The catalog version that last changed it.
   std::uint64_t version = 0;

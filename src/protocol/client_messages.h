@@ -17,6 +17,7 @@
 #include "base/codec.h"
 #include "firmdb/client_types.h"
 #include "program/catalog_source.h"
+#include "program/catalog_writer.h"
 #include "program/operations.h"
 #include "replication/state_machine.h"
 
@@ -25,9 +26,6 @@ namespace firmdb::protocol {
 using replication::Term;
 using RequestId = std::uint64_t;
 
-/// The site that orders catalog changes. Every other site keeps a full copy.
-inline constexpr SiteId kCatalogSite = 0;
-inline constexpr ShardId kCatalogShard = get_first_shard(kCatalogSite);
 inline constexpr std::size_t kMaxPublishRows = 512;
 /// Leaves time for a reply when a table's valid_for is shorter than a round trip.
 inline constexpr Duration kMinPublishTimeout = std::chrono::milliseconds(200);
@@ -77,7 +75,7 @@ struct Hello {
 };
 
 /// Also pushed to every connected client, highest rank first, by a replica that becomes the leader,
-/// and by a leader whose site time steps.
+/// and by a leader whose site time steps or whose `catalog_writer` changes.
 struct LeaderInfo {
   /// The sender leads the reply's term and accepts requests.
   bool is_leader = false;
@@ -106,6 +104,8 @@ struct LeaderInfo {
   Duration hello_interval = kMinHelloInterval;
   /// That of the sender's site.
   ShardIndex shard_count = 1;
+  /// That of the latest logged catalog version.
+  program::CatalogWriter catalog_writer;
 };
 
 struct PublishedRow {
@@ -228,7 +228,7 @@ struct Backlog {
   std::uint32_t waiting_count = 0;
 };
 
-/// Applies a DDL script atomically. Sent to kCatalogSite; answered by DefineReply.
+/// Applies a DDL script atomically. Sent to `writer`; answered by DefineReply.
 struct Define {
   RequestId request_id = 0;
   /// Random, and the same in every retransmission.
@@ -240,6 +240,10 @@ struct Define {
   Duration timeout{};
   /// `script` is an encoded std::vector<program::Definition> from a backup.
   bool is_restore = false;
+  /// No copy of the request is applied after the next handover.
+  program::CatalogWriter writer;
+  /// Hands the catalog over with this script's version.
+  std::optional<SiteId> next_site;
 };
 
 /// Invariant: after a reply with an error, the reply's term never applies the script.
@@ -248,6 +252,10 @@ struct DefineReply {
   program::CatalogVersion catalog_version = 0;
   std::vector<std::string> warnings;
   std::optional<Error> error;
+  /// The writer of the next version. Not set with an `error`.
+  program::CatalogWriter writer;
+  /// Define::writer has handed over without applying the script, which may be sent to `writer`.
+  bool is_redirect = false;
 };
 
 /// The most bytes that the envelope of `request` may have.
@@ -439,6 +447,7 @@ struct StatusReply {
   std::uint64_t layout_digest = 0;
   NodeStatus::Versions versions;
   bool is_diverged = false;
+  SiteId catalog_site = 0;
 };
 
 /// Administrators only. Acknowledged when the handover starts.

@@ -68,7 +68,8 @@ void TimeRules::handle_clock_step() { request_timer_event(); }
 
 void TimeRules::request_timer_event() {
   // A timer rule fires once for each site, so only the site's first shard has the event.
-  if (catalog_ && get_shard_index(context_.get_shard()) == 0) {
+  if (catalog_ && get_shard_index(context_.get_shard()) == 0 &&
+      !context_.node.get_own_topology().is_control) {
     next_timer_event_at_ = context_.node.now.monotonic;
   }
 }

@@ -44,12 +44,31 @@ program::CatalogSource make_rule_page(const program::Catalog& catalog, program::
   return page;
 }
 
-/// Call it with the last chunk of `change`, so that no site has the one without the other.
-void record_revocations(site::LeaderContext& context, const sql::EncodedChange& change) {
+/// The logged list, unless the previous writer's has arrived only with its handover.
+program::RevocationList get_latest_revocations(const site::LeaderContext& context) {
+  const program::RevocationList& logged = context.state.arming.get_revocations().list;
+  program::RevocationList list = context.state.catalog.get_head().revocations;
+  if (list.version <= logged.version) {
+    return logged;
+  }
+  const Duration offset = context.log.get_step_free_time() - context.node.now.wall;
+  for (program::Revocation& entry : list.entries) {
+    const auto known =
+        std::ranges::find(logged.entries, entry.version, &program::Revocation::version);
+    entry.local_effective_at =
+        known != logged.entries.end() ? known->local_effective_at : entry.effective_at + offset;
+  }
+  return list;
+}
+
+/// Call it with the last chunk of `change`, so that no site has the one without the other. Returns
+/// the new list.
+program::RevocationList record_revocations(site::LeaderContext& context,
+                                           const sql::EncodedChange& change) {
   // Covers the time until the connected sites have the change, and their clocks' error.
   constexpr Duration kGracePeriod = 500ms;
   const state::ArmingStore& arming = context.state.arming;
-  program::RevocationList list = arming.get_revocations().list;
+  program::RevocationList list = get_latest_revocations(context);
   list.apply_changes(change.changed_rights,
                      {.version = change.version,
                       .effective_at = context.node.now.wall + kGracePeriod,
@@ -58,6 +77,24 @@ void record_revocations(site::LeaderContext& context, const sql::EncodedChange& 
     list.version = change.version;
     context.log.append_record(list);
   }
+  return list;
+}
+
+std::optional<Error> check_next_site(site::LeaderContext& context, SiteId site) {
+  const ShardId shard = get_first_shard(site);
+  if (!context.node.topology.contains(shard)) {
+    return Error{
+        Reason::kInvalidRequest,
+        fmt::format("the catalog was not moved: the cluster file of site {} has no site {}",
+                    context.get_site(), site)};
+  }
+  context.router.prepare_contact(shard);
+  if (!context.router.is_reachable(shard)) {
+    return Error{Reason::kSiteUnreachable,
+                 fmt::format("the catalog was not moved: site {} cannot reach site {}",
+                             context.get_site(), site)};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -105,20 +142,30 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
                      protocol::DefineReply{.request_id = request.request_id, .error = error});
     return Handling::kDone;
   };
-  if (context_.get_shard() != protocol::kCatalogShard) {
-    return fail({Reason::kInvalidRequest,
-                 fmt::format("DDL must be sent to site {}", protocol::kCatalogSite)});
+  if (context_.get_shard() != request.writer.get_shard()) {
+    return fail(
+        {Reason::kInvalidRequest, fmt::format("DDL must be sent to site {}", request.writer.site)});
   }
-  if (caller.catalog->source.version != appended_version_) {
+  // Invariant: past this test, the logged head is that of every appended version.
+  if (caller.catalog->source.version != appended_version_ ||
+      request.writer.handover_version > appended_version_) {
     return Handling::kDeferred;
   }
+  const state::CatalogHead& head = context_.state.catalog.get_head();
   const auto change = std::ranges::find(changes_, request.change_id, &Change::id);
   if (context_.state.scripts.contains(request.change_id) ||
-      std::ranges::count(context_.state.catalog.get_head().change_ids, request.change_id) > 0) {
+      std::ranges::count(head.change_ids, request.change_id) > 0) {
     link_.send_reply(caller.peer,
                      protocol::DefineReply{
                          request.request_id, appended_version_,
-                         change != changes_.end() ? change->warnings : std::vector<std::string>()});
+                         change != changes_.end() ? change->warnings : std::vector<std::string>(),
+                         std::nullopt, head.writer});
+    return Handling::kDone;
+  }
+  if (request.writer != head.writer) {
+    link_.send_reply(caller.peer, protocol::DefineReply{.request_id = request.request_id,
+                                                        .writer = head.writer,
+                                                        .is_redirect = true});
     return Handling::kDone;
   }
   // This follows the test above, because the script may have taken the role's privilege away.
@@ -127,6 +174,15 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
   }
   if (const auto failure = failures_.find(request.change_id); failure != failures_.end()) {
     return fail(failure->second);
+  }
+  if (request.next_site.value_or(head.writer.site) != head.writer.site) {
+    if (const std::optional<Error> error = check_next_site(context_, *request.next_site)) {
+      remember_failure(request, *error);
+      return fail(*error);
+    }
+    if (!context_.router.is_leader_heard(get_first_shard(*request.next_site))) {
+      return Handling::kDeferred;
+    }
   }
   if (change == changes_.end()) {
     compile_change(caller, request);
@@ -146,19 +202,40 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
     changes_.erase(change);
     return Handling::kDeferred;
   }
-  change->warnings = list_deadline_warnings(*encoded);
+  start_append(caller, request, *change, encoded);
+  return Handling::kDeferred;
+}
+
+void CatalogService::start_append(const Caller& caller, const protocol::Define& request,
+                                  Change& change, const ChangePointer& encoded) {
+  change.warnings = list_deadline_warnings(*encoded);
   if (!context_.node.shard_counts.empty()) {
-    std::ranges::copy(encoded->shard_warnings, std::back_inserter(change->warnings));
+    std::ranges::copy(encoded->shard_warnings, std::back_inserter(change.warnings));
   }
   appended_version_ = encoded->version;
   if (encoded->is_complete) {
     appended_end_ = {encoded->version, 0};
   }
-  append_rule_changes(
-      context_.log, request.change_id, {context_.node.now.wall, caller.role.name, encoded->version},
-      encoded->rule_changes,
-      [this, encoded, script = make_script_record(request)] { append_change(encoded, script, 0); });
-  return Handling::kDeferred;
+  append_rule_changes(context_.log, request.change_id,
+                      {context_.node.now.wall, caller.role.name, encoded->version},
+                      encoded->rule_changes,
+                      [this, encoded, script = make_script_record(request),
+                       writer = select_next_writer(request, encoded->version)] {
+                        append_change(encoded, script, writer, 0);
+                      });
+}
+
+program::CatalogWriter CatalogService::select_next_writer(const protocol::Define& request,
+                                                          program::CatalogVersion version) const {
+  SiteId site = request.writer.site;
+  // A new cluster needs no command.
+  if (version == 1) {
+    for (const ShardId shard : context_.node.topology.list_shards()) {
+      site = context_.node.topology[shard].is_control ? get_site(shard) : site;
+    }
+  }
+  site = request.next_site.value_or(site);
+  return site == request.writer.site ? request.writer : program::CatalogWriter{site, version};
 }
 
 void CatalogService::remember_failure(const protocol::Define& request, const Error& error) {
@@ -176,7 +253,7 @@ state::ScriptRecord CatalogService::make_script_record(const protocol::Define& r
 }
 
 void CatalogService::append_change(const ChangePointer& change, const state::ScriptRecord& script,
-                                   std::size_t offset) {
+                                   program::CatalogWriter next_writer, std::size_t offset) {
   const site::LogWriter::AtomicGroup group(context_.log);
   state::CatalogChunk chunk{appended_end_, change->bytes.substr(offset, state::kCatalogChunkBytes)};
   const std::size_t next_offset = offset + chunk.bytes.size();
@@ -184,14 +261,18 @@ void CatalogService::append_change(const ChangePointer& change, const state::Scr
     std::vector<std::uint64_t> change_ids = context_.state.catalog.get_head().change_ids;
     change_ids.insert(change_ids.begin(), script.change_id);
     change_ids.resize(std::min(change_ids.size(), kRememberedChangeCount));
-    chunk.head = {change->version, change->next_id, change->table_ids, std::move(change_ids)};
+    chunk.head = {change->version, change->next_id, change->table_ids, std::move(change_ids),
+                  next_writer};
     context_.log.append_record(script);
-    record_revocations(context_, *change);
+    program::RevocationList revocations = record_revocations(context_, *change);
+    if (next_writer.handover_version == change->version) {
+      chunk.head->revocations = std::move(revocations);
+    }
   }
   append_chunk(chunk);
   if (!chunk.head) {
     context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
-                           [=, this] { append_change(change, script, next_offset); });
+                           [=, this] { append_change(change, script, next_writer, next_offset); });
   }
 }
 

@@ -56,10 +56,16 @@ class CatalogService {
   [[nodiscard]] std::vector<std::string> list_deadline_warnings(
       const sql::EncodedChange& change) const;
   void remember_failure(const protocol::Define& request, const Error& error);
+  /// `encoded` is the result of `change`, and follows the appended version.
+  void start_append(const Caller& caller, const protocol::Define& request, Change& change,
+                    const ChangePointer& encoded);
+  /// The writer that follows the version of `request`.
+  [[nodiscard]] program::CatalogWriter select_next_writer(const protocol::Define& request,
+                                                          program::CatalogVersion version) const;
   [[nodiscard]] state::ScriptRecord make_script_record(const protocol::Define& request) const;
   /// Appends one chunk of `change` from `offset` on, and the next when that is applied.
   void append_change(const ChangePointer& change, const state::ScriptRecord& script,
-                     std::size_t offset);
+                     program::CatalogWriter next_writer, std::size_t offset);
   void append_chunk(const state::CatalogChunk& chunk);
   void request_chunk(ShardId shard);
 

@@ -313,6 +313,10 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
     }
     return std::min(replica_time, router_.send_heartbeats({}));
   }
+  // An idle client would otherwise send DDL to the previous writer, which may be lost by then.
+  if (announced_writer_ != state_->catalog.get_head().writer) [[unlikely]] {
+    announce_term();
+  }
   if (upgrade_branch_ != 0) [[unlikely]] {
     record_upgrade_branch();
   }

@@ -213,6 +213,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool is_upgrade_branch_appended_ = false;
   /// The latest term that the connected clients were told of.
   state::Term announced_term_{};
+  program::CatalogWriter announced_writer_;
   /// The term of announce_election(), until this replica serves.
   std::optional<state::Term> elected_term_;
   /// The clients' messages that arrived while is_awaiting_first_commit(), and their total size.

@@ -119,6 +119,7 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
 
 void ReplicatedShard::announce_term() {
   announced_term_ = replica_.get_term();
+  announced_writer_ = state_->catalog.get_head().writer;
   const bool is_follower = replica_.get_leader().value_or(node_.id.replica) != node_.id.replica;
   clients_.start_announcement(is_follower ? kMaxFollowerAnnouncementCount : SIZE_MAX);
   continue_announcement();
@@ -186,7 +187,8 @@ protocol::LeaderInfo ReplicatedShard::make_leader_info(protocol::ClientRank rank
           .step_offset = is_early ? state_->clock.step_offset : node_.steps.get_offset(),
           .layout = configured_layout_,
           .hello_interval = clients_.get_hello_interval(rank),
-          .shard_count = node_.topology.get_shard_count(node_.id.site)};
+          .shard_count = node_.topology.get_shard_count(node_.id.site),
+          .catalog_writer = state_->catalog.get_head().writer};
 }
 
 void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hello& hello) {

@@ -105,7 +105,8 @@ protocol::StatusReply ReplicatedShard::get_status() const {
                                .catalog_version = state_->catalog.get_version(),
                                .warnings = std::move(replica.warnings),
                                .membership = describe_membership(replica),
-                               .layout_digest = configured_layout_.digest};
+                               .layout_digest = configured_layout_.digest,
+                               .catalog_site = state_->catalog.get_head().writer.site};
   describe_exclusion(*state_, status);
   if (takeover_) {
     takeover_->append_warnings(node_.id.get_shard(), status.warnings);

@@ -464,6 +464,7 @@ void SiteRouter::select_witnesses() {
   };
   // The three deciders are at three sites, so that any one site can be lost.
   std::vector<ShardId> candidates = contacts_;
+  std::erase_if(candidates, [&](ShardId shard) { return node_.topology[shard].is_control; });
   for (ShardId decider = node_.id.get_shard(); witnesses_.size() < 2;) {
     std::erase_if(candidates, [&](ShardId shard) { return is_same_site(shard, decider); });
     if (candidates.empty()) {

@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "program/arming_rights.h"
 #include "program/catalog.h"
+#include "program/catalog_writer.h"
 
 namespace firmdb::state {
 
@@ -23,6 +24,10 @@ struct CatalogHead {
   std::vector<program::TableId> table_ids;
   /// The most recent protocol::Define::change_id values, to recognize a retransmission.
   std::vector<std::uint64_t> change_ids;
+  program::CatalogWriter writer;
+  /// Set in a version that changes `writer`, because the list otherwise spreads separately, and the
+  /// new writer must extend the latest one.
+  program::RevocationList revocations;
 };
 
 struct CatalogChunk {
@@ -58,9 +63,9 @@ struct ArmingCheckRecord {
 };
 
 /// New tags: 104 to 113.
-using CatalogRecords =
-    TaggedVariant<Tagged<18, CatalogChunk>, Tagged<31, ScriptRecord>, Tagged<32, RoleVersionRecord>,
-                  Tagged<45, program::RevocationList>, Tagged<47, ArmingCheckRecord>>;
+using CatalogRecords = TaggedVariant<Tagged<31, ScriptRecord>, Tagged<32, RoleVersionRecord>,
+                                     Tagged<45, program::RevocationList>,
+                                     Tagged<47, ArmingCheckRecord>, Tagged<104, CatalogChunk>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, CatalogChunk& chunk);

@@ -78,7 +78,6 @@ struct RowGroupItem {
 using RowItem = MapItem<program::Key, StoredVersion>;
 /// A new item takes a tag from the range of its role; see state/records.h.
 using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                                //
-                              Tagged<1, CatalogChunk>,                             //
                               Tagged<2, RowItem>,                                  //
                               Tagged<3, MapItem<BlockId, VotedBlock>>,             //
                               Tagged<5, MapItem<BlockId, WitnessedBlock>>,         //
@@ -125,6 +124,7 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<100, HeldItem<HeldRange>>,                    //
                               Tagged<101, HeldItem<GroupHead>>,                    //
                               Tagged<102, HeldItem<GroupBlock>>,                   //
+                              Tagged<104, CatalogChunk>,                           //
                               Tagged<114, IncarnationTable>,                       //
                               Tagged<115, SiteHistory>,                            //
                               Tagged<116, RowGroupItem>,                           //

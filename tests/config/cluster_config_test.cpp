@@ -66,6 +66,20 @@ TEST(ClusterConfigTest, FormattingPreservesEveryValue) {
   expect_full_file_values(parse_text(format_cluster_config(parse_text(kFullFile))));
 }
 
+TEST(ClusterConfigTest, ControlSiteSpansThreeCentersAndIsUnique) {
+  ClusterConfig config = make_local_config({.site_count = 3, .first_port = 9000});
+  append_control_site(config);
+  config = parse_text(format_cluster_config(config));
+  const Topology topology = derive_topology(config);
+  EXPECT_FALSE(topology[ShardId{2}].is_control);
+  EXPECT_TRUE(topology[ShardId{3}].is_control);
+  EXPECT_THAT(topology[ShardId{3}].replica_locations, ElementsAre(0, 1, 2));
+  EXPECT_EQ(config.get_replica({3, 2}).address.port, 9011);
+  append_control_site(config);
+  EXPECT_THAT([&] { parse_text(format_cluster_config(config)); },
+              testing::ThrowsMessage<ConfigError>(testing::HasSubstr("only one site")));
+}
+
 TEST(ClusterConfigTest, NearestSitesPlacementBreaksTiesToTheLowerIndex) {
   const ClusterConfig config = parse_text(R"(
       local = { sites = 12, replicas = 5, placement = "nearest_sites", first_port = 9000 }

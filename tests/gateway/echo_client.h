@@ -62,6 +62,9 @@ class EchoClient : public Client {
                            Callback<Result<DefinitionResult>> callback) override {
     callback(Error{});
   }
+  void move_catalog(SiteId, Callback<Result<DefinitionResult>> callback) override {
+    callback(Error{});
+  }
   void describe_snapshot(SnapshotRequest, Callback<Result<SnapshotState>> callback) override {
     callback(Error{});
   }
@@ -103,6 +106,7 @@ class EchoClient : public Client {
   [[nodiscard]] ShardIndex get_shard_count(SiteId) const override { return 1; }
   [[nodiscard]] SiteId get_home_site() const override { return 0; }
   [[nodiscard]] WallTime get_site_time() const override { return {}; }
+  [[nodiscard]] SiteId get_catalog_site() const override { return 0; }
   [[nodiscard]] std::uint64_t get_catalog_version() const override { return 0; }
   [[nodiscard]] std::uint64_t get_history_loss_count() const override { return 0; }
 
