@@ -19,7 +19,7 @@ inline constexpr std::string_view kChildPlanTable = "child_plan";
 inline constexpr std::string_view kKeyPlanTable = "key_plan";
 inline constexpr std::string_view kFiringCheckProcedure = "check_rule";
 /// Reads the keys of a site between two values and rewrites their payload, which leaves each row as
-/// it was. Every writer assigns that column, so any lock or intent delays it.
+/// it was. Every writer except a shed assigns that column, so its locks and intents delay this.
 inline constexpr std::string_view kProbeProcedure = "probe_keys";
 /// The action of the threshold rule. Its arguments are a key's site and id, and its old and new
 /// `used`.
