@@ -92,6 +92,10 @@ void check_planned_steps(const Audit& audit) {
 void check_delayed_alarms(const Audit& audit, RowKey sensor, const SensorHistory& samples) {
   const SensorFirings steps = collect_firings(audit, kDelayedAlarmRule, sensor, Refiring::kNever);
   for (const auto& [sampled_at, record] : steps) {
+    const Outcome& step = record->streamed->record;
+    audit.findings.expect(step.decision.error.reason != Reason::kCanceled,
+                          "step.cancellation_has_cause",
+                          "{} is canceled, but its rule is never disarmed", step);
     check_time(audit, *record->streamed, sampled_at);
   }
   bool is_armed = true;
