@@ -58,6 +58,42 @@ TEST_F(AdmissionLevelTest, OtherSitesRefuseOnlyTheClassesBelowTheBacklog) {
   EXPECT_THAT(wait_for_answer(call_from_other_site(0)), is_committed());
 }
 
+class RestartUnderOverloadTest : public AdmissionLevelTest {
+ public:
+  /// Starts a call whose validation fails. Site 0 then gets a backlog of `backlog_criticality`
+  /// while the validation is delayed.
+  Decision run_conflicting_call(Criticality criticality, Criticality backlog_criticality) {
+    const Submission call = submit_sql(
+        0,
+        "UPDATE feeder SET load_kw = (SELECT load_kw FROM feeder WHERE site = 1 AND id = 0) "
+        "WHERE site = 0 AND id = 3",
+        {2s, criticality});
+    run_until_sent<site::ReadBatch<site::ReadReply>>(1);
+    submit_call(1, "shed", {1, 0, 1}, {400ms, criticality});
+    run_for(1ms);
+    faults.pause_nodes({&get_leader(1)}, 200ms);
+    submit_calls(300ms, 8, backlog_criticality);
+    return wait_for_answer(call);
+  }
+};
+
+TEST_F(RestartUnderOverloadTest, ClassBelowTheAdmissionLevelDoesNotRestart) {
+  EXPECT_THAT(run_conflicting_call(7, 8), is_aborted(Reason::kConflict));
+  EXPECT_EQ(get_counter("restarts_denied"), 1);
+}
+
+TEST_F(RestartUnderOverloadTest, ClassAboveTheBacklogRestarts) {
+  const Decision decision = run_conflicting_call(9, 8);
+  EXPECT_THAT(decision, is_committed());
+  EXPECT_EQ(decision.timeline.attempt_count, 2);
+}
+
+TEST_F(RestartUnderOverloadTest, TopClassRestartsInItsOwnBacklog) {
+  const Decision decision = run_conflicting_call(kMaxCriticality, kMaxCriticality);
+  EXPECT_THAT(decision, is_committed());
+  EXPECT_EQ(decision.timeline.attempt_count, 2);
+}
+
 TEST_F(AdmissionLevelTest, ShortStallShedsNothing) {
   expect_no_shedding(100ms);
   faults.pause_nodes({&get_leader(0)}, 40ms);

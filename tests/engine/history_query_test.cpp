@@ -1,4 +1,5 @@
 // Queries of a history relation: ranges, frames, validation and last_known().
+#include "base/timestamp.h"
 #include "tests/engine/history_fixture.h"
 
 namespace firmdb::sim {
@@ -195,6 +196,26 @@ TEST_F(HistoryTest, OpenRangeIsValidated) {
   EXPECT_THAT(decision, is_committed());
   EXPECT_EQ(decision.timeline.attempt_count, 2);
   EXPECT_EQ(get_load(2, 0), 145);
+}
+
+TEST_F(HistoryTest, OpenRangeUnderTimestampLocksEndsAtItsReportedSample) {
+  constexpr Duration kPeriod = 2ms;
+  for (int index = 0; index < 200; ++index) {
+    cluster.get_scheduler().schedule_after(
+        index * kPeriod, [this] { publish_rows(1, {{1, 0, cluster.get_time(), 1.0}}); });
+  }
+  run_for(10 * kPeriod);
+  const Submission writer = submit_sql(
+      0,
+      "UPDATE feeder SET load_kw = (SELECT sum(frame) FROM phasor_history WHERE site = 1 AND id = "
+      "0) WHERE site = 2 AND id = 0");
+  run_until_sent<site::TimestampLocked>(2);
+  const Decision decision = wait_for_answer(writer);
+  ASSERT_THAT(decision, is_committed());
+  const WallTime sampled_at = decision.readings.at(0).sampled_at;
+  EXPECT_EQ(get_load(2, 0), ((sampled_at - start_time) / kPeriod) + 1);
+  // The range lacks no sample that arrived before the commit's timestamp.
+  EXPECT_LE(decision.timestamp, to_timestamp(sampled_at + (2 * kPeriod)));
 }
 
 TEST_F(HistoryTest, SensorMustBeFreshAndChildrenInheritItsExpiry) {
