@@ -33,3 +33,6 @@ class RollingUpgradeTest(unittest.TestCase):
             # These two, and so the exit code, also depend on the machine's speed.
             del counts["timeliness"], counts["lock_release"]
             self.assertEqual(set(counts.values()), {0}, output)
+            self.assertGreater(run["classes"][-1]["latency_ms"]["count"], 0, output)
+            # A slow machine delays answers, but loses none.
+            self.assertNotRegex(str(run["violations"]["examples"]), "has no (answer|outcome)")
