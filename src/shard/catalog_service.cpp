@@ -136,6 +136,21 @@ std::optional<Error> CatalogService::check_request(const Caller& caller,
   return std::nullopt;
 }
 
+std::optional<protocol::DefineReply> CatalogService::find_logged_reply(
+    const protocol::Define& request) const {
+  const state::CatalogHead& head = context_.state.catalog.get_head();
+  protocol::DefineReply reply{.request_id = request.request_id, .writer = head.writer};
+  if (context_.state.scripts.contains(request.change_id) ||
+      std::ranges::count(head.change_ids, request.change_id) > 0) {
+    const auto change = std::ranges::find(changes_, request.change_id, &Change::id);
+    reply.catalog_version = head.version;
+    reply.warnings = change != changes_.end() ? change->warnings : std::vector<std::string>();
+    return reply;
+  }
+  reply.is_redirect = request.writer != head.writer;
+  return reply.is_redirect ? std::optional(reply) : std::nullopt;
+}
+
 Handling CatalogService::handle_define(const Caller& caller, const protocol::Define& request) {
   const auto fail = [&](const Error& error) {
     link_.send_reply(caller.peer,
@@ -151,21 +166,8 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
       request.writer.handover_version > appended_version_) {
     return Handling::kDeferred;
   }
-  const state::CatalogHead& head = context_.state.catalog.get_head();
-  const auto change = std::ranges::find(changes_, request.change_id, &Change::id);
-  if (context_.state.scripts.contains(request.change_id) ||
-      std::ranges::count(head.change_ids, request.change_id) > 0) {
-    link_.send_reply(caller.peer,
-                     protocol::DefineReply{
-                         request.request_id, appended_version_,
-                         change != changes_.end() ? change->warnings : std::vector<std::string>(),
-                         std::nullopt, head.writer});
-    return Handling::kDone;
-  }
-  if (request.writer != head.writer) {
-    link_.send_reply(caller.peer, protocol::DefineReply{.request_id = request.request_id,
-                                                        .writer = head.writer,
-                                                        .is_redirect = true});
+  if (const std::optional<protocol::DefineReply> reply = find_logged_reply(request)) {
+    link_.send_reply(caller.peer, *reply);
     return Handling::kDone;
   }
   // This follows the test above, because the script may have taken the role's privilege away.
@@ -175,7 +177,7 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
   if (const auto failure = failures_.find(request.change_id); failure != failures_.end()) {
     return fail(failure->second);
   }
-  if (request.next_site.value_or(head.writer.site) != head.writer.site) {
+  if (request.next_site.value_or(request.writer.site) != request.writer.site) {
     if (const std::optional<Error> error = check_next_site(context_, *request.next_site)) {
       remember_failure(request, *error);
       return fail(*error);
@@ -184,6 +186,7 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
       return Handling::kDeferred;
     }
   }
+  const auto change = std::ranges::find(changes_, request.change_id, &Change::id);
   if (change == changes_.end()) {
     compile_change(caller, request);
     return Handling::kDeferred;

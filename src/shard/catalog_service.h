@@ -50,6 +50,9 @@ class CatalogService {
     std::vector<std::string> warnings;
   };
 
+  /// Set if the script has been applied, or else if its writer has handed over.
+  [[nodiscard]] std::optional<protocol::DefineReply> find_logged_reply(
+      const protocol::Define& request) const;
   /// Returns why a script that has not been applied must not be, now or later.
   std::optional<Error> check_request(const Caller& caller, const protocol::Define& request);
   void compile_change(const Caller& caller, const protocol::Define& request);

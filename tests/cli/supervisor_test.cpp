@@ -127,6 +127,16 @@ TEST_F(SupervisorTest, RestartsANodeAlthoughItsOwnOutputFails) {
   EXPECT_TRUE(wait_until(is_healthy));
 }
 
+TEST_F(SupervisorTest, ControlSiteOrdersTheCatalogAfterTheFirstDefinition) {
+  const Arguments options{"--sites=3", "--replicas=1", "--control-site", "--first-port=0"};
+  start_up_command(options);
+  EXPECT_EQ(run_command({"sql", "--command", "CREATE ROLE operator"}).exit_code, 0);
+  stop_supervisor();
+  start_up_command(options);
+  EXPECT_THAT(run_command({"status"}).output, HasSubstr("Site 3 orders the catalog."));
+  stop_supervisor();
+}
+
 TEST_F(SupervisorTest, UpContinuesWhileANodeIsSlowToStart) {
   start_up_command({"--sites=2", "--replicas=1", "--first-port=0"});
   stop_supervisor();
