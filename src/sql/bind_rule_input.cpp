@@ -150,6 +150,20 @@ const Expression* add_lookup(Scope& scope, const Node& select, const RowSource& 
   return make_conjunction(scope, std::move(conjuncts));
 }
 
+/// Returns `is_selected` preceded by the evaluation of the computed values of `primary_key`. A
+/// lookup whose key fails has no row, and must raise that error even if it accepts a missing row.
+const Expression* add_key_checks(Scope& scope, const ExpressionList& primary_key,
+                                 const Expression* is_selected) {
+  ExpressionList conjuncts;
+  for (const Expression* value : primary_key) {
+    if (value->operation != Operation::kColumn && value->operation != Operation::kConstant) {
+      conjuncts.push_back(make_negation(scope, make_null_test(scope, value)));
+    }
+  }
+  conjuncts.push_back(is_selected);
+  return make_conjunction(scope, std::move(conjuncts));
+}
+
 }  // namespace
 
 bool RuleInputScope::depends_on_sample(const Expression& expression) const {
@@ -216,8 +230,12 @@ const Expression* bind_setting_lookup(Scope& scope, const Node& node) {
   scope.row_sources.back().first_cell =
       allocate_cells(scope.rule_inputs->inputs, table.columns.size(), node);
   ExpressionList primary_key;
-  const Expression* const is_selected =
+  const Expression* is_selected =
       add_lookup(scope, select, RowSource(scope.row_sources.back()), primary_key);
+  const bool is_required = is_scalar && !scope.accepts_missing_setting;
+  if (!is_required) {
+    is_selected = add_key_checks(scope, primary_key, is_selected);
+  }
   for (const Node& target : is_scalar ? std::span<const Node>() : std::span(targets)) {
     // An aggregate would give it a row.
     if (target["val"].get_type() != "ColumnRef") {
@@ -236,7 +254,7 @@ const Expression* bind_setting_lookup(Scope& scope, const Node& node) {
        make_constant(scope, output->type,
                      is_scalar ? program::Datum() : program::make_boolean(false), 0)});
   value->position = position;
-  if (!is_scalar || scope.accepts_missing_setting) {
+  if (!is_required) {
     return value;
   }
   ExpressionList operands{value,
