@@ -25,6 +25,15 @@ struct HoldOff {
   WallTime ends_at;
 };
 
+/// What a delayed step keeps of the catalog that scheduled it. The field order is part of the wire
+/// and disk formats.
+struct StepOptions {
+  /// A rule that can cancel the step besides Lineage::root_rule, or 0.
+  RuleId rule = 0;
+  /// txn::hash_signature() of its procedure and of its contingency's.
+  std::vector<std::uint64_t> signatures;
+};
+
 /// What a rule imposes on its firing and the descendants. The field order is part of the wire and
 /// disk formats.
 struct FiringOptions {
@@ -37,9 +46,8 @@ struct FiringOptions {
   std::optional<SiteId> requested_site;
   /// Why the rule's condition or arguments could not be evaluated. The firing aborts with it.
   std::optional<Error> error;
-  /// Set for a delayed step. A rule that can cancel it besides Lineage::root_rule, or 0. Data of
-  /// format 4 lacks it.
-  std::optional<RuleId> step_rule;
+  /// Set for a delayed step. Data of format 4 lacks it.
+  std::optional<StepOptions> step;
 };
 
 /// Reads the row of the run's hold-off, and fails the run with Reason::kHeldOff if another owner

@@ -486,7 +486,8 @@ txn::FiringOrigin EpisodeTracker::make_origin(const Rule& rule, const RowEvent& 
       .lineage = {.catalog_version = event.catalog.source.version,
                   .descendant_budget = txn::kMaxDescendants,
                   .root_rule = rule.id,
-                  .step_offset = steps.get_offset()}};
+                  .step_offset = steps.get_offset()},
+      .catalog = &event.catalog};
   if (event.kind == program::RuleEvent::kTimer) {
     return origin;
   }

@@ -88,14 +88,14 @@ program::FiringOptions Lineage::decode_options() const {
     firmdb::decode_from(reader, value.error);
   }
   if (!reader.is_at_end()) {
-    firmdb::decode_from(reader, value.step_rule);
+    firmdb::decode_from(reader, value.step);
   }
   return reader.has_failed() ? program::FiringOptions() : value;
 }
 
 void Lineage::set_options(const program::FiringOptions& value) {
-  const bool is_default = !value.is_shadow && !value.hold_off && !value.requested_site &&
-                          !value.error && !value.step_rule;
+  const bool is_default =
+      !value.is_shadow && !value.hold_off && !value.requested_site && !value.error && !value.step;
   options = is_default ? Bytes() : encode_bytes(value);
 }
 

@@ -185,7 +185,7 @@ struct Lineage {
   void set_options(const program::FiringOptions& value);
   [[nodiscard]] Lineage copy_for_contingency() const;
   /// The firing starts at its event time: txn/step_scheduler.h.
-  [[nodiscard]] bool is_step() const { return !options.empty() && decode_options().step_rule; }
+  [[nodiscard]] bool is_step() const { return !options.empty() && decode_options().step; }
   [[nodiscard]] bool is_shadow() const { return !options.empty() && decode_options().is_shadow; }
 };
 

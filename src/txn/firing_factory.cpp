@@ -1,5 +1,8 @@
 #include "txn/firing_factory.h"
 
+#include <xxhash.h>
+
+#include "program/code.h"
 #include "program/rule_set.h"
 #include "state/firing_id.h"
 #include "txn/child_home.h"
@@ -46,7 +49,16 @@ FiringOrigin make_step_origin(FiringOrigin origin, program::Trigger& trigger) {
   if (options.hold_off) {
     options.hold_off->ends_at += delay;
   }
-  options.step_rule = origin.step_rule;
+  options.step = {origin.step_rule};
+  const auto add_signature = [&](const program::Invocation& invocation) {
+    if (const program::Program* procedure = origin.catalog->find_procedure(invocation.procedure)) {
+      options.step->signatures.push_back(hash_signature(*procedure));
+    }
+  };
+  add_signature(trigger.invocation);
+  if (trigger.contingency) {
+    add_signature(*trigger.contingency);
+  }
   origin.lineage.set_options(options);
   return origin;
 }
@@ -55,10 +67,22 @@ FiringOrigin make_step_origin(FiringOrigin origin, program::Trigger& trigger) {
 program::RuleId find_step_rule(const Transaction& parent, const program::Trigger& trigger) {
   const program::Rule* const rule =
       parent.catalog->rules->find_rule(trigger.rule.empty() ? parent.info.rule : trigger.rule);
-  return rule != nullptr ? rule->id : parent.lineage.decode_options().step_rule.value_or(0);
+  if (rule != nullptr) {
+    return rule->id;
+  }
+  return parent.lineage.decode_options().step.value_or(program::StepOptions()).rule;
 }
 
 }  // namespace
+
+std::uint64_t hash_signature(const program::Program& procedure) {
+  std::uint64_t hash = XXH3_64bits(procedure.name.data(), procedure.name.size());
+  for (const program::Parameter& parameter : procedure.code->parameters) {
+    hash = XXH3_64bits_withSeed(parameter.name.data(), parameter.name.size(),
+                                hash + static_cast<std::uint64_t>(parameter.type));
+  }
+  return hash;
+}
 
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
                                                     const program::Trigger& trigger, WallTime now) {
@@ -275,7 +299,10 @@ std::vector<state::Firing> FiringFactory::make_children(
       continue;
     }
     origin.lineage.descendant_budget = trigger.is_shadow ? shadow_budget : live_budget;
-    origin.step_rule = trigger.delay ? find_step_rule(parent, trigger) : 0;
+    if (trigger.delay) [[unlikely]] {
+      origin.step_rule = find_step_rule(parent, trigger);
+      origin.catalog = parent.catalog.get();
+    }
     origin.predicted_id = find_predicted_id(*parent.attempt.run, index);
     // Packed ids ascend, but a predicted child's is lower than those of the others.
     const bool is_ascending =

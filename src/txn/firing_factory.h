@@ -32,9 +32,14 @@ struct FiringOrigin {
   std::optional<SiteId> default_site;
   /// The firing has failed already, so this site records its outcome.
   bool has_failed = false;
-  /// program::FiringOptions::step_rule, if the firing has a delay.
+  /// program::StepOptions::rule, if the firing has a delay.
   program::RuleId step_rule = 0;
+  /// The version that has fired it. Required if the firing has a delay.
+  const program::Catalog* catalog = nullptr;
 };
+
+/// Hashes the name of `procedure`, and the names and types of its parameters in their order.
+std::uint64_t hash_signature(const program::Program& procedure);
 
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
                                                     const program::Trigger& trigger, WallTime now);

@@ -4,6 +4,7 @@
 
 #include "program/rule_set.h"
 #include "txn/coordinator.h"
+#include "txn/firing_factory.h"
 
 namespace firmdb::txn {
 namespace {
@@ -18,9 +19,26 @@ std::size_t estimate_step_bytes(const state::Firing& firing) {
               (firing.contingency ? firing.contingency->description.size() : 0));
 }
 
+program::StepOptions get_step_options(const state::Firing& firing) {
+  return firing.lineage.decode_options().step.value_or(program::StepOptions());
+}
+
 /// 0 stands for no rule.
 std::array<program::RuleId, 2> list_rules(const state::Firing& firing) {
-  return {firing.lineage.root_rule, firing.lineage.decode_options().step_rule.value_or(0)};
+  return {firing.lineage.root_rule, get_step_options(firing).rule};
+}
+
+/// Whether `catalog` has other parameters for the procedure of `firing` or of its contingency than
+/// those for which their arguments were evaluated.
+bool has_changed_signature(const program::Catalog& catalog, const state::Firing& firing) {
+  const program::StepOptions options = get_step_options(firing);
+  const auto has_changed = [&](const state::Firing& call) {
+    const program::Program* const procedure = catalog.find_procedure(call.decode_info().procedure);
+    return procedure != nullptr &&
+           std::ranges::count(options.signatures, hash_signature(*procedure)) == 0;
+  };
+  return has_changed(firing) ||
+         (firing.contingency && has_changed(state::Firing(firing).take_contingency()));
 }
 
 }  // namespace
@@ -113,7 +131,10 @@ void StepScheduler::finish_step(Step step) {
   // A step can outlast the version that scheduled it.
   if (catalogs_.has_reached(firing.lineage.catalog_version)) {
     const program::Catalog& catalog = *catalogs_.get_latest();
-    firing.lineage.catalog_version = catalog.source.version;
+    // Arguments are positional, so other parameters could select another row.
+    if (!has_changed_signature(catalog, firing)) {
+      firing.lineage.catalog_version = catalog.source.version;
+    }
     if (catalog.find_procedure(info.procedure) == nullptr) {
       coordinator_.end_firing(
           firing, Status::kAborted,

@@ -92,6 +92,23 @@ TEST_F(DelayedStepTest, SurvivesARestartAndUsesTheLatestProcedure) {
   EXPECT_EQ(get_shed_mw(), 100);
 }
 
+TEST_F(DelayedStepTest, KeepsItsProceduresIfTheirParametersChange) {
+  const auto define_add = [&](std::string_view parameters) {
+    define(fmt::format(R"(CREATE OR REPLACE PROCEDURE add_mw({}) LANGUAGE plpgsql AS
+        $$ BEGIN UPDATE load_relief SET shed_mw = shed_mw + p_mw WHERE site = p_site; END $$;)",
+                       parameters));
+  };
+  define_procedure("fail()", "RAISE EXCEPTION 'failed';");
+  int count = 0;
+  for (const std::string_view call : {"add_mw(0, 1)", "fail(), contingency => add_mw(0, 1)"}) {
+    define_add("p_site integer, p_mw integer");
+    EXPECT_THAT(trigger_step(fmt::format("{}, delay => '2s'", call)), is_committed());
+    define_add("p_mw integer, p_site integer");
+    run_for(3s);
+    EXPECT_EQ(get_shed_mw(), ++count) << call;
+  }
+}
+
 TEST_F(DelayedStepTest, DoesNotRunLateAfterADowntime) {
   define_plan("shed_block(0, 50), delay => '300ms', deadline => '100ms'");
   publish_flows({1100});
