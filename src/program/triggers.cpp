@@ -140,6 +140,31 @@ void evaluate_idempotency_key(Execution& execution, const TriggerCall& call, Tri
   trigger.idempotency_key = key.get_text();
 }
 
+/// The row of a rule for its action's arguments and options, in which an unknown window is NULL.
+class ActionRow {
+ public:
+  ActionRow(const Rule& rule, const Datum* cells) : cells_(cells) {
+    const RuleInputs* const inputs = rule.code->inputs.get();
+    if (inputs == nullptr) [[likely]] {
+      return;
+    }
+    for (const WindowInput& window : inputs->windows) {
+      if (cells[window.cell_index].is_unknown()) {
+        if (copy_.empty()) {
+          copy_.assign(cells, cells + inputs->cell_count);
+        }
+        copy_[window.cell_index] = Datum();
+      }
+    }
+  }
+
+  [[nodiscard]] const Datum* get_cells() const { return copy_.empty() ? cells_ : copy_.data(); }
+
+ private:
+  const Datum* cells_;
+  std::vector<Datum> copy_;
+};
+
 Trigger make_rule_trigger(const Rule& rule) {
   return {.invocation = {rule.procedure}, .is_shadow = rule.is_shadow, .rule = rule.name};
 }
@@ -419,7 +444,7 @@ void evaluate_conditions(const Table& table, RuleEvent event, const Datum* cells
 
 std::optional<Criticality> evaluate_rule_criticality(const Rule& rule, const Datum* cells) {
   Execution execution;
-  return evaluate_criticality(execution, rule.code->action, cells);
+  return evaluate_criticality(execution, rule.code->action, ActionRow(rule, cells).get_cells());
 }
 
 bool has_remote_action(const Rule& rule, const Datum* cells, SiteId own_site) {
@@ -427,7 +452,8 @@ bool has_remote_action(const Rule& rule, const Datum* cells, SiteId own_site) {
     return false;
   }
   Execution execution;
-  const Datum site = evaluate_optional(execution, rule.code->action.site, cells);
+  const Datum site =
+      evaluate_optional(execution, rule.code->action.site, ActionRow(rule, cells).get_cells());
   return site.kind == DatumKind::kInteger && site.integer != own_site;
 }
 
@@ -444,8 +470,9 @@ Duration evaluate_pickup_delay(const Rule& rule, const Datum* cells) {
 std::optional<Error> evaluate_hold_off(const Rule& rule, const Datum* cells, SiteId site_count,
                                        HoldOff& hold_off) {
   Execution execution;
+  const ActionRow row(rule, cells);
   const auto evaluate_option = [&](const Expression* expression, std::string_view name) {
-    const Datum value = evaluate_optional(execution, expression, cells);
+    const Datum value = evaluate_optional(execution, expression, row.get_cells());
     if (expression != nullptr && (value.is_null() || value.is_unknown())) {
       execution.set_error(Reason::kDataError, "trigger_transaction: {} is NULL", name);
     }
@@ -471,7 +498,7 @@ std::optional<Error> evaluate_rule_action(const Rule& rule, const Datum* cells, 
   Execution execution;
   // Sets the error of Match::kError.
   evaluate_firing_condition(execution, rule, cells);
-  return evaluate_action(execution, rule, cells, site_count, trigger);
+  return evaluate_action(execution, rule, ActionRow(rule, cells).get_cells(), site_count, trigger);
 }
 
 }  // namespace firmdb::program

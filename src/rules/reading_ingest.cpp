@@ -4,10 +4,12 @@
 #include <xxhash.h>
 
 #include "program/added_columns.h"
+#include "program/evaluator.h"
 #include "program/history_rows.h"
 #include "program/missing_data.h"
 #include "program/rule_index.h"
 #include "program/table_ranks.h"
+#include "program/triggers.h"
 #include "rules/sample_history.h"
 
 namespace firmdb::rules {
@@ -44,6 +46,17 @@ bool count_rejection(std::optional<Error>&& error, protocol::PublishReply& reply
 
 WallTime decode_sample_time(const program::Table& table, ByteView row) {
   return program::decode_sample_time(row, table.time_column);
+}
+
+/// The criticality of `rule` for a sample whose windows are not computed yet, or its maximum if it
+/// depends on them.
+Criticality estimate_criticality(const program::Rule& rule, const program::Datum* cells) {
+  const program::TriggerCall& action = rule.code->action;
+  const Criticality max_criticality = get_max_criticality(action, kDefaultRuleCriticality);
+  program::Execution execution;
+  return evaluate_optional(execution, action.criticality, cells).is_unknown()
+             ? max_criticality
+             : evaluate_rule_criticality(rule, cells).value_or(max_criticality);
 }
 
 }  // namespace
@@ -360,10 +373,7 @@ ReadingIngest::RuleMatches ReadingIngest::complete_matches(const program::Catalo
     for (const program::Rule* affected : affected_rules) {
       reading.matching_rules.push_back(affected->id);
       ++reading.input_rule_count;
-      matches.emplace_back(
-          evaluate_rule_criticality(*rule, rule_cells_.data())
-              .value_or(get_max_criticality(rule->code->action, kDefaultRuleCriticality)),
-          rule);
+      matches.emplace_back(estimate_criticality(*rule, rule_cells_.data()), rule);
     }
   }
   reading.skips_inputs =

@@ -66,6 +66,15 @@ TEST_F(RuleInputTest, OtherOperandDecidesWhileAWindowIsUnknown) {
   EXPECT_EQ(get_shed_mw(), 100);
 }
 
+TEST_F(RuleInputTest, UnknownWindowIsNullInArgumentsAndOptions) {
+  define_rule("NEW.mw > 1000", R"(shed_block(0, coalesce(window_avg(NEW.mw, '10s'), 70)::bigint),
+      criticality => CASE WHEN window_avg(NEW.mw, '10s') > 2000 THEN 15 ELSE 14 END,
+      hold_off => '1s', hold_off_site => coalesce(window_min(NEW.site, '10s'), 0)::integer)");
+  publish_flows({1100});
+  EXPECT_EQ(get_shed_mw(), 70);
+  EXPECT_EQ(get_only_outcome("shed_block").info.criticality, 14);
+}
+
 TEST_F(RuleInputTest, GapIsReportedOnceAndEndsNoEpisode) {
   define_rule("window_min(NEW.mw, '100ms') > 1000");
   feed_flows(make_series({{8, 1100}}));
@@ -268,6 +277,25 @@ TEST_F(RuleInputTest, CoalesceAndExistsHandleAMissingRow) {
   }
   EXPECT_EQ(get_shed_mw(), 100);
   EXPECT_THAT(list_outcomes("shed_block"), SizeIs(2));
+}
+
+TEST_F(RuleInputTest, FailedKeyOfALookupIsNotAMissingRow) {
+  int line = 10;
+  for (const auto& [key, message] : {
+           std::pair("1 / (NEW.line - NEW.line)", "division by zero"),
+           {"(SELECT line FROM line_setting WHERE site = NEW.site AND line = 9)",
+            "missing setting"},
+       }) {
+    define_rule(fmt::format(
+        "NOT EXISTS (SELECT FROM line_setting s WHERE s.site = NEW.site AND s.line = {})", key));
+    feed_flows({1100}, ++line);
+    EXPECT_THAT(list_messages(Reason::kDataError), testing::Contains(HasSubstr(message)));
+  }
+  define_rule(R"(NEW.mw > coalesce((SELECT pickup_mw FROM line_setting
+      WHERE site = NEW.site AND line = 1 / (NEW.line - NEW.line)), 500))");
+  feed_flows({1100}, ++line);
+  EXPECT_THAT(list_messages(Reason::kDataError), SizeIs(3));
+  EXPECT_EQ(get_shed_mw(), 0);
 }
 
 TEST_F(RuleInputTest, PickupDelayComesFromTheActiveSettingGroup) {
