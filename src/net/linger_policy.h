@@ -18,8 +18,7 @@ class LingerPolicy {
   explicit LingerPolicy(const TransportOptions& options)
       : durations_{options.local_linger, options.remote_linger, kLongLinger} {}
 
-  /// While the loop is busy, kRemote lasts twice as long. It also replaces kLocal, which would
-  /// otherwise end in every iteration.
+  /// While the loop is busy, kLocal and kRemote last twice as long.
   void set_busy(bool is_busy) { is_busy_ = is_busy; }
 
   /// Counts a message to a peer at another location, and selects its linger.
@@ -37,8 +36,7 @@ class LingerPolicy {
   /// Peers share the interval that the first message starts, so one wake-up and one system call
   /// serve them all.
   MonotonicTime join_interval(Linger linger, MonotonicTime now) {
-    const auto index =
-        static_cast<std::size_t>(is_busy_ && linger == Linger::kLocal ? Linger::kRemote : linger);
+    const auto index = static_cast<std::size_t>(linger);
     if (interval_ends_[index] < now) {
       interval_ends_[index] =
           now + (durations_[index] * (is_busy_ && linger != Linger::kLong ? 2 : 1));

@@ -35,12 +35,11 @@ TEST_F(LingerPolicyTest, HeavyLoadDoesNotDelayNearPeers) {
   EXPECT_EQ(policy_.join_interval(LingerPolicy::Linger::kLocal, now_), now_ + 100us);
 }
 
-TEST_F(LingerPolicyTest, ABusyLoopLengthensOnlyTheShortLingers) {
+TEST_F(LingerPolicyTest, ABusyLoopDoublesOnlyTheShortLingers) {
   policy_.set_busy(true);
   EXPECT_EQ(measure_max_wait(250us), 1600us);
   EXPECT_EQ(measure_max_wait(50us), 3ms);
-  EXPECT_EQ(policy_.join_interval(LingerPolicy::Linger::kLocal, now_),
-            policy_.join_interval(LingerPolicy::Linger::kRemote, now_));
+  EXPECT_EQ(policy_.join_interval(LingerPolicy::Linger::kLocal, now_), now_ + 200us);
 }
 
 }  // namespace
