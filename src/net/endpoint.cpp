@@ -199,7 +199,7 @@ void Endpoint::run(Actor& actor) {
       loop_->transport.flush_peers(paced_start - IterationPacer::kMinInterval);
       start = wait_until(paced_start, {});
     } else if (loop_->is_paced && context.options.shares_cpus &&
-               deadline <= now + kMigrationSleep && get_cpu_shortage() > 0) {
+               deadline <= now + kMigrationSleep && pacer.take_migration_request()) {
       start = wait_until(read_monotonic_clock() + kMigrationSleep, {});
     } else {
       start = wait_until(deadline, context.socket.get_descriptors());

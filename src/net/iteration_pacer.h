@@ -31,6 +31,9 @@ class IterationPacer {
     return std::clamp((peak_share_ / kNormalSharedWaitShare) - 1, 0.0, 1.0);
   }
 
+  /// True once after each sample that suggests another busy thread on the same CPU.
+  bool take_migration_request() { return std::exchange(is_migration_due_, false); }
+
   [[nodiscard]] bool is_sample_due(MonotonicTime now) const {
     return now >= sampled_at_ + kSampleInterval;
   }
@@ -40,6 +43,7 @@ class IterationPacer {
     const Duration wait = (total_wait_time - std::exchange(total_wait_time_, total_wait_time)) *
                           kSampleInterval.count() / (now - std::exchange(sampled_at_, now)).count();
     const double share = std::clamp(1.0 * wait / kSampleInterval, 0.0, 1.0);
+    is_migration_due_ = share > kMigrationWaitShare;
     mean_wait_ += (std::max(wait, Duration()) - mean_wait_) / 8;
     wait_share_ += (share - wait_share_) / 32;
     peak_share_ = std::max({1.0 * std::min(mean_wait_, kSampleInterval) / kSampleInterval,
@@ -54,6 +58,7 @@ class IterationPacer {
   static constexpr double kNormalSharedWaitShare = 0.1;
   /// One sample that is half spent waiting shows a full shortage.
   static constexpr double kSampleWeight = 0.4;
+  static constexpr double kMigrationWaitShare = 0.25;
   /// The peak halves in 130 ms.
   static constexpr double kPeakDecay = 23.0 / 24;
 
@@ -64,6 +69,7 @@ class IterationPacer {
   /// A mean over about 250 ms, so that one stall barely moves it.
   double wait_share_ = 0;
   double peak_share_ = 0;
+  bool is_migration_due_ = false;
 };
 
 }  // namespace firmdb::net

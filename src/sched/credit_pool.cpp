@@ -16,10 +16,11 @@ constexpr double kTopClassFactor = 2;
 /// CPUs and answers are late: journal/credits.md.
 constexpr double kShortageFactor = 0.9;
 constexpr int kMinCreditCount = 32;
-/// The time constants with which a past shortage is forgotten, while the limit is in use and while
-/// it is not. Light load shows nothing about the CPUs that a burst would find.
-constexpr std::chrono::duration<double> kUsedRecoveryTime = std::chrono::milliseconds(50);
-constexpr std::chrono::duration<double> kUnusedRecoveryTime = std::chrono::seconds(5);
+/// Light load shows nothing about the CPUs that a burst would find. So for this long after a
+/// shortage, the limit only approaches twice the credits in use, with the time constant below.
+constexpr Duration kSlowStartDuration = std::chrono::minutes(1);
+constexpr std::chrono::duration<double> kSlowStartTime = std::chrono::milliseconds(100);
+constexpr double kMinSlowStartShortage = 0.1;
 
 }  // namespace
 
@@ -36,13 +37,16 @@ void CreditPool::update_limits(MonotonicTime now, const Load& load) {
                                                     kLifetime / kMinCreditCount);
   const auto count = static_cast<double>(kLifetime / credit_time_);
   top_limit_ = static_cast<std::size_t>(kTopClassFactor * count);
-  const bool is_limit_used = 2 * count_held_credits(0) >= lower_limit_;
-  const auto recovery_time = is_limit_used ? kUsedRecoveryTime : kUnusedRecoveryTime;
-  const double decay = std::max(0.0, 1 - ((now - std::exchange(updated_at_, now)) / recovery_time));
-  shortage_ = std::max(load.cpu_shortage, decay * shortage_);
   // A thread that keeps up shows that its transactions cost less than the estimate.
-  const double factor = std::lerp(1 + load.slack, 1 - kShortageFactor, shortage_);
-  lower_limit_ = static_cast<std::size_t>(factor * count);
+  const double limit = count * std::lerp(1 + load.slack, 1 - kShortageFactor, load.cpu_shortage);
+  if (load.cpu_shortage > kMinSlowStartShortage) {
+    slow_start_end_ = now + kSlowStartDuration;
+  }
+  const double weight = std::min(1.0, (now - std::exchange(updated_at_, now)) / kSlowStartTime);
+  const double window = std::lerp(window_, 2.0 * count_held_credits(0), weight);
+  window_ = now < slow_start_end_ ? std::min(limit, std::max(window, (1 - kShortageFactor) * count))
+                                  : limit;
+  lower_limit_ = static_cast<std::size_t>(window_);
 }
 
 Credits CreditPool::take_credits(Criticality criticality, std::size_t count) {

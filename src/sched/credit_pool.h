@@ -62,8 +62,9 @@ class CreditPool {
   std::size_t top_limit_ = UINT16_MAX;
   std::size_t lower_limit_ = UINT16_MAX;
   std::chrono::nanoseconds credit_time_{};
-  /// The decaying peak of Load::cpu_shortage.
-  double shortage_ = 0;
+  /// `lower_limit_` before rounding.
+  double window_ = 0;
+  MonotonicTime slow_start_end_;
   MonotonicTime updated_at_;
   std::uint32_t epoch_ = 0;
   MonotonicTime epoch_end_;

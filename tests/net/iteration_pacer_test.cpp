@@ -32,7 +32,10 @@ TEST(IterationPacerTest, ReportsABurstsFirstLongWaitOnSharedCpus) {
   pacer.add_sample(0ms, MonotonicTime(1s));
   pacer.add_sample(1ms, MonotonicTime(1008ms));
   EXPECT_EQ(pacer.get_shared_cpu_shortage(), 0);
+  EXPECT_FALSE(pacer.take_migration_request());
   pacer.add_sample(5ms, MonotonicTime(1016ms));
+  EXPECT_TRUE(pacer.take_migration_request());
+  EXPECT_FALSE(pacer.take_migration_request());
   EXPECT_EQ(pacer.get_shared_cpu_shortage(), 1);
   EXPECT_LT(pacer.get_cpu_shortage(), 0.03);
   for (MonotonicTime now(1024ms); now <= MonotonicTime(1216ms); now += 8ms) {

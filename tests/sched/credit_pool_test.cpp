@@ -31,19 +31,24 @@ TEST_F(CreditPoolTest, SlackAddsCreditsOnlyWithoutACpuShortage) {
   EXPECT_EQ(compute_limit(4us, 1, 1), compute_limit(4us, 1));
 }
 
-TEST_F(CreditPoolTest, LimitRecoversFromAShortageQuicklyOnlyWhileItIsUsed) {
+TEST_F(CreditPoolTest, AfterAShortageTheLimitGrowsOnlyWithItsUse) {
   const std::size_t full_limit = compute_limit(4us, 0);
   compute_limit(4us, 1);
   MonotonicTime now(1s);
-  const auto run_without_shortage = [&](std::size_t credit_count) {
-    for (const MonotonicTime end = now + 200ms; now < end;) {
+  const auto run_without_shortage = [&](Duration duration, bool has_demand) {
+    for (const MonotonicTime end = now + duration; now < end;) {
       pool.update_limits(now += 1ms, {4us, 0, 0});
-      pool.take_credits(0, credit_count);
+      while (has_demand && pool.has_free_credit(0, false, 0)) {
+        pool.take_credits(0, 1);
+      }
     }
     return pool.get_limit();
   };
-  EXPECT_LT(run_without_shortage(0), full_limit / 5);
-  EXPECT_GT(run_without_shortage(full_limit / 32), full_limit * 9 / 10);
+  EXPECT_EQ(run_without_shortage(5s, false), full_limit / 10);
+  EXPECT_LT(run_without_shortage(30ms, true), full_limit / 5);
+  EXPECT_EQ(run_without_shortage(400ms, true), full_limit);
+  EXPECT_EQ(run_without_shortage(5s, false), full_limit / 10);
+  EXPECT_EQ(run_without_shortage(1min, false), full_limit);
 }
 
 TEST_F(CreditPoolTest, TopClassKeepsItsCreditsInACpuShortage) {
