@@ -194,7 +194,17 @@ iteration removed the bursts. One run for each figure, on a quiet machine, in % 
 | That, and one wait of 4 ms counts fully | Yes | 99.955, 12; 99.956, 18 | 118; 121, the same | 100, 99.95, 98.6, 90 |
 
 **Wrong guesses.** I took the bursts for an oscillation of the controller, but a slower one had them too. And I expected a faster reaction to cure the storm's start. It cannot: the first 8 ms admit 50 ms of work.
-The old signal had avoided that only by being at 1 during the calm too. So credits now recover from a shortage quickly only while they are in use.
+The old signal had avoided that only by being at 1 during the calm too. Remembering the calm's shortage in the credits was no cure either, because that was far below 1. Alternating with the old signal, and with one sleep for each long wait:
+
+| Three or four runs | Top class, % | Late answers | Second class, % | Worst 100 ms |
+|---|---|---|---|---|
+| Old signal | 99.84 to 99.99 | 0 to 12 | 11 to 12 | 21 to 630, in the middle of the storm |
+| Proportional, and the shortage is remembered | 99.16 to 99.91 | 16 to 1,802 | 18 to 31 | 337 to 2,524, always at the start |
+| Old signal, on a host with about 2% steal (two runs) | 98.9, 99.5 | 22, 12 | 8, 10 | 1,172, 1,007, in the middle |
+| **Proportional, with a slow start**, on that host | 99.54 to 99.74 | 5 to 12 | 9 to 17 | 152 to 339, never at the start |
+
+So for a minute after a shortage, the lower classes' limit only approaches twice the credits in use. A sleep in every iteration raised the hot leaders' waits from 17% to 24 to 31% of their time, and one
+for each long wait to about 20%. The rarer sleep does not remove every burst, as the rows of the old signal show.
 
 "Cores idle" was partly the mean's doing. `overload.toml` has 8.4 of 12 cores over a run of which 40% is calm, so at its peak the 11 usable CPUs are nearly full, and its second class needs cheaper work, not another policy.
 
@@ -210,4 +220,5 @@ The old signal had avoided that only by being at 1 during the calm too. So credi
 | A send thread with up to three followers on a CPU, instead of two (kept) | 84.8 | 66 | 27.1 |
 | Both of the last two | 68.8 | 61 | 30.9 |
 
-Longer iterations sent a fifth fewer datagrams and still committed less, as in `loop-pacing.md`.
+Longer iterations sent a fifth fewer datagrams and still committed less, as in `loop-pacing.md`. So did a linger of 1.6 ms for messages to sibling shards: 15,000 datagrams a second instead of 18,600,
+and 65% of the lowest class instead of 69%, in one pair on another host. Neither is kept. So the count of datagrams alone is not the limit.
