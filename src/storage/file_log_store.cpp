@@ -220,15 +220,19 @@ class DirectoryStore final : public FileLogStore {
   void finish_checkpoint() override { checkpoints_->finish_checkpoint(); }
 
   std::optional<ByteView> read_entry(ReplicaIndex reader, LogPosition position) override {
-    return read_item(reader, to_number(position.index), static_cast<std::uint64_t>(position.term),
-                     [this, position] { return load_entries(segments_, position.index); });
+    return read_item(
+        reader, to_number(position.index), static_cast<std::uint64_t>(position.term),
+        [this](std::uint64_t index) { return load_entries(segments_, LogIndex{index}); });
   }
 
   std::optional<ByteView> read_checkpoint_chunk(ReplicaIndex reader,
                                                 std::uint64_t chunk_index) override {
     const std::shared_ptr<const CheckpointFile>& checkpoint = checkpoints_->get_current();
-    return read_item(reader, chunk_index, checkpoint->header.salt,
-                     [checkpoint, chunk_index] { return load_chunks(*checkpoint, chunk_index); });
+    return read_item(
+        reader, chunk_index, checkpoint->header.salt, [checkpoint](std::uint64_t index) {
+          return index < checkpoint->header.info.chunk_count ? load_chunks(*checkpoint, index)
+                                                             : ItemBatch{};
+        });
   }
 
   [[nodiscard]] std::string get_failure() const override { return signals_.get_failure(); }
@@ -294,7 +298,10 @@ class DirectoryStore final : public FileLogStore {
     ReadCursor& cursor = cursors_.at(reader);
     const std::optional<ByteView> item = cursor.find_item(number, version);
     if (!item) {
-      cursor.start_load(number, version, background_, std::move(load_batch));
+      cursor.start_load(number, version, background_,
+                        std::bind_front(std::move(load_batch), number));
+    } else if (const std::optional<std::uint64_t> next_number = cursor.take_read_ahead_number()) {
+      cursor.start_read_ahead(background_, std::bind_front(std::move(load_batch), *next_number));
     }
     return item;
   }

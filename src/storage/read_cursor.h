@@ -41,6 +41,11 @@ class ReadCursor {
   /// the item mean that the file is corrupt, and fail the store.
   void start_load(std::uint64_t number, std::uint64_t version, WorkerThread& thread,
                   std::function<ItemBatch()> load_batch);
+  /// Returns the number after the current batch, once for each batch. Call it after find_item() has
+  /// returned an item, and pass the load of that number to start_read_ahead().
+  std::optional<std::uint64_t> take_read_ahead_number();
+  /// Runs `load_batch` on `thread`. Its result replaces the current batch at the next miss.
+  void start_read_ahead(WorkerThread& thread, std::function<ItemBatch()> load_batch);
   /// Called at each poll. Frees a batch that is no longer being read.
   void release_if_idle();
 
@@ -48,9 +53,12 @@ class ReadCursor {
   void collect_load();
 
   ItemBatch batch_;
+  /// The next load frees it, because freeing megabytes would delay the event loop.
+  ItemBatch previous_batch_;
   std::future<ItemBatch> pending_batch_;
   /// The number and version of the item that was last requested.
   std::pair<std::uint64_t, std::uint64_t> missing_item_;
+  bool is_read_ahead_due_ = false;
   unsigned miss_count_ = 0;
   unsigned idle_poll_count_ = 0;
 };
