@@ -39,6 +39,12 @@ struct ItemLoader {
   void operator()(const StreamOriginRecord& item) const { state.set_stream_origins(item); }
   void operator()(const RowItem& item) const { state.rows.restore_row(item.key, item.value); }
   void operator()(const RowGroupItem& item) const {
+    // Decoding a row costs a fraction of the cache misses of its lookup.
+    for (const PrefetchStage stage : kPrefetchStages) {
+      visit_row_group(item.group, [&](ByteView key, Timestamp, ByteView) {
+        state.rows.prefetch_row(key, stage);
+      });
+    }
     if (!visit_row_group(item.group, [&](ByteView key, Timestamp timestamp, ByteView row) {
           state.rows.restore_row(key, {.timestamp = timestamp, .row = row});
         })) {
