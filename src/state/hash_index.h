@@ -94,6 +94,8 @@ class HashIndex {
   /// In a larger index, empty buckets would be a tenth of a row's memory.
   static constexpr std::size_t kMaxSpareBucketCount = std::size_t{1} << 21U;
   static constexpr std::size_t kSegmentSize = 2048;
+  static constexpr std::size_t kSplitPrefetchDepth = 4;
+  static constexpr std::size_t kSplitPrefetchDistance = 8;
   using Segment = std::array<HashLink*, kSegmentSize>;
 
   [[nodiscard]] HashLink*& get_bucket(std::size_t hash) const {
@@ -105,7 +107,21 @@ class HashIndex {
     link->next_in_bucket = std::exchange(get_bucket(link->key_hash), link);
   }
 
+  /// A split reads every node of a bucket, each a cache miss. Buckets split in order, so a chain is
+  /// prefetched one node deeper every kSplitPrefetchDistance splits.
+  void prefetch_next_splits() const {
+    for (std::size_t depth = 0; depth < kSplitPrefetchDepth; ++depth) {
+      const HashLink* link =
+          get_bucket(bucket_count_ + ((kSplitPrefetchDepth - depth) * kSplitPrefetchDistance));
+      for (std::size_t step = 0; step < depth && link != nullptr; ++step) {
+        link = link->next_in_bucket;
+      }
+      __builtin_prefetch(link);
+    }
+  }
+
   void split_bucket() {
+    prefetch_next_splits();
     if (bucket_count_ % kSegmentSize == 0) {
       segments_.push_back(std::make_unique<Segment>());
     }
