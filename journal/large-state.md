@@ -37,5 +37,41 @@ rebuild and the restart, so those two rows are not like for like. The changes we
 | Restart of the site | Over 305 s | 36 s | 20 s |
 | Rows left 25 s after `DROP TABLE` | 99% | None | None |
 
-The gap between commits includes the transaction's own latency, so it only bounds the stall. The restart took 24 s of the shard thread's CPU time, or 1.2 µs a row. It was not profiled. The likely cause is the log after the last checkpoint,
-which during a load can hold two thirds of the rows, each as a vote and an apply record.
+The gap between commits includes the transaction's own latency, so it only bounds the stall. The restart took 24 s of the shard thread's CPU time, or 1.2 µs a row.
+
+## Where a restart and a rebuild spend their time
+
+Three million rows beside 500 protective transactions a second, on a host with a load average of 40 to 55 on 32 cores. CPU time and the wait for a CPU are those of the shard's thread. Each line is one run, before the changes below.
+
+| Case | Phase | Seconds | CPU | Waiting for a CPU | The rest |
+|---|---|---|---|---|---|
+| Restart, no checkpoint | Scan 56 MiB of log, and elect | 1.6 | 0.2 | 0.3 | Disk, election |
+| | Replay 3 million rows | 4.7 | 2.7 | 1.5 | Segment reads |
+| Rebuild, no checkpoint | Receive and apply the log | 4.4 | 2.7 | 1.2 | Preallocation |
+| Restart, checkpoint of 164 MiB | Verify it, and scan the log | 1.0 | 0.3 | 0 | Disk |
+| | Restore 2 million rows | 3.7 | 2.2 | 0.1 | Reads, none of which overlapped the restore |
+| | Replay 1 million rows | 1.0 | 0.8 | 0 | |
+| Rebuild, the same checkpoint | Receive it | 4.3 | 0.9 | 0.1 | 40 MiB/s, against `catch_up_bytes_per_second` of 48 |
+| | Restore 2 million rows | 3.2 | 2.3 | 0.1 | Reads |
+| | Apply 1 million rows | 0.9 | 0.8 | 0 | |
+
+I expected the decoding of vote and apply records to make the replay slow, and a restore to be much cheaper. Both cost about 1 µs a row, and the largest part of both is cache misses in the rows' hash index. In a replay, `split_bucket` had 26% of the process's samples, the
+lookups 12% and decompression 1%. With a checkpoint, the lookup had 23% of the thread's samples and `split_bucket` 17%. So more frequent checkpoints would gain little.
+
+| Change | Before | After | Measured on |
+|---|---|---|---|
+| The next batch of chunks or entries is read while the current one is used | 0.9 s (0.5 to 1.5) | 0.5 s (0.2 to 1.0) | A restore's time outside CPU time and waits for a CPU. Medians of 8 and 13 restores |
+| A restore prefetches the buckets and first nodes of a group of rows | 531, 451, 551 ns | 367, 304, 401 ns | CPU time of `StableMap::find_or_insert` for 10 million new keys. In a cluster, the gain by itself was within the noise |
+| A split prefetches the chains of the next buckets | 484, 526, 555 ns | 397, 428, 406 ns | The same for 20 million, with prefetched lookups |
+| All three, restart | 6.5, 6.6, 7.6, 5.6 s | 5.2, 5.5, 6.0, 5.2 s | 2.6 million rows, most in a checkpoint. Alternating runs |
+| All three, rebuild | 10.6, 10.5, 8.7, 7.7 s | 7.9, 7.9, 7.0 s | The same |
+
+These were not measured at 20 million rows. The protective load's p99 during those rebuilds was 34 to 43 ms without the read-ahead and 52 to 82 ms with it. With a pause of 2 s between the restart and the rebuild, it was 45 to 86 ms without and 41 to 53 ms with it.
+The loaded host leaves open whether the read-ahead costs latency on a shared disk.
+
+| What stands in the way | Design, not built |
+|---|---|
+| A rebuild receives the whole checkpoint before it restores any of it: 4.3 s, then 3.2 s | A replica that has applied nothing restores each chunk as it stores it, and sets its applied index only once the file is durable. A cancelled transfer needs a way back to the empty state |
+| A restart reads the checkpoint twice, first to verify it | Verify during the restore. A corrupt chunk must then lead to the same recovery from the peers as it does at the scan |
+| A restore grows the index by splits, which read each row's node at least once more | Store the row count first, and allocate the buckets. It changes the format |
+| Rows are on 4 KiB pages, because a huge page's fault stalls the thread (`process-tuning.md`) | Permit huge pages until the replica has caught up |
