@@ -37,9 +37,9 @@ The time from the loss of a center until `apply_definitions` returns:
 | Change | Simulated |
 |---|---|
 | Wait for a lost site until both the writer and the client call it unreachable | 1.1 to 2.0 s. 5.0 s if it is no neighbor of the writer. One seed of 12 timed out after 10 s. |
-| Wait 500 ms for a shard without a leader, and push the new writer to the clients | Under 1 s in every seed of `--variant catalog_moves` |
+| Wait 500 ms for a shard without a leader, and push the new writer to the clients | Under 1 s in 300 seeds of `--variant catalog_moves` |
 
-On real processes and a loaded host it was 513 and 526 ms (`CatalogCommandTest`), of which 500 ms is that wait. With a round trip of 10 ms, the rule fires 200 ms after the loss (`ControlSiteTest`).
+On real processes and a loaded host it was 510 to 526 ms in 8 runs (`CatalogCommandTest`), of which 500 ms is that wait. With a round trip of 10 ms, the rule fires 200 ms after the loss (`ControlSiteTest`).
 
 A catalog that was never moved keeps the wait of 5 s. On a slow machine, a new cluster's sessions may take longer than 500 ms to open, and a script that returned early would be missing at some sites.
 

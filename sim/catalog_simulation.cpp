@@ -101,7 +101,7 @@ void CatalogSimulation::check_answers(const CatalogSnapshot& catalog) {
       const bool is_defined =
           std::ranges::count(catalog.definitions, request.role, &CatalogDefinition::name) > 0;
       findings_.expect(is_defined == (error == nullptr), "catalog.matches_answers",
-                       "{} is {}defined after {}", request.role, is_defined ? "" : "not ",
+                       "{} has is_defined = {} after {}", request.role, is_defined,
                        *request.answer->value);
     }
   }
