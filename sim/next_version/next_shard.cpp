@@ -60,6 +60,12 @@ class NextShard final : public shard::Shard, private Network {
     shard_.transfer_leadership(target);
   }
   void begin_shutdown() override { shard_.begin_shutdown(); }
+  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) const override {
+    return shard_.encode_fence_notice(shard);
+  }
+  void handle_fence_notice(ShardId sender, ByteView notice, Instant now) override {
+    shard_.handle_fence_notice(sender, notice, now);
+  }
   [[nodiscard]] bool is_leader() const override { return shard_.is_leader(); }
   [[nodiscard]] std::string_view get_leadership_loss_cause() const override {
     return shard_.get_leadership_loss_cause();

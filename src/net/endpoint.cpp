@@ -251,6 +251,12 @@ void Endpoint::set_error_handler(std::function<void(std::string_view)> handler) 
   loop_->context.error_handler = std::move(handler);
 }
 
+void Endpoint::set_refusal_handlers(std::function<Bytes(NodeId)> encode_notice,
+                                    std::function<void(NodeId, ByteView, Instant)> handle_notice) {
+  loop_->context.encode_refusal_notice = std::move(encode_notice);
+  loop_->context.handle_refusal_notice = std::move(handle_notice);
+}
+
 Instant Endpoint::read_clocks() const { return loop_->context.clocks.read_instant(); }
 
 std::uint16_t Endpoint::get_port() const { return loop_->context.socket.get_address().get_port(); }

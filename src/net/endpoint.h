@@ -51,6 +51,12 @@ class Endpoint final : public Network, public BackgroundExecutor {
   /// `handler` receives the cause of a failed handshake or host name lookup on the loop thread, at
   /// most once a second.
   void set_error_handler(std::function<void(std::string_view)> handler);
+  /// A node at an address that the directory does not list gets no session. It gets the short
+  /// result of `encode_notice`, unless that is empty, encrypted with the keys of the refused
+  /// handshake. Its `handle_notice` receives that and the refusing node. Both run on the loop
+  /// thread.
+  void set_refusal_handlers(std::function<Bytes(NodeId)> encode_notice,
+                            std::function<void(NodeId, ByteView, Instant)> handle_notice);
 
   /// Any thread. Includes the emulated clock offset.
   [[nodiscard]] Instant read_clocks() const;

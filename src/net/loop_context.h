@@ -67,6 +67,9 @@ struct LoopContext {
   Actor* actor = nullptr;
   std::function<void(std::string_view)> error_handler;
   MonotonicTime next_error_time;
+  /// See Endpoint::set_refusal_handlers().
+  std::function<Bytes(NodeId)> encode_refusal_notice;
+  std::function<void(NodeId, ByteView, Instant)> handle_refusal_notice;
 };
 
 }  // namespace firmdb::net

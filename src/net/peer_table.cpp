@@ -7,6 +7,8 @@ namespace firmdb::net {
 namespace {
 
 constexpr Duration kHandshakeRetryDelay = std::chrono::milliseconds(100);
+/// The callee has completed a handshake only to refuse it, and will refuse the next one too.
+constexpr Duration kRefusalRetryDelay = std::chrono::seconds(1);
 /// This many peers can have a full window in the socket buffer, half of which is kernel overhead.
 constexpr std::size_t kFullWindowCount = 8;
 constexpr std::size_t kMinReceiveWindowBytes = std::size_t{64} << 10U;
@@ -142,11 +144,16 @@ void PeerTable::handle_result(HandshakeResult& result) {
   if (result.callee && (caller == nullptr || !finish_call(*caller, result.id, early_records))) {
     return;
   }
-  if (const std::string error = result.cipher ? find_refusal(result) : result.error;
-      !error.empty()) {
+  std::string error = result.cipher ? find_refusal(result) : result.error;
+  const bool is_refused = error.empty() && receive_refusal(result, early_records);
+  if (is_refused) {
+    error = "its cluster file does not list this node at this address";
+  }
+  if (!error.empty()) {
     if (result.callee && !result.renewed_id) {
       ++caller->failed_handshake_count;
-      caller->next_handshake_time = read_monotonic_clock() + kHandshakeRetryDelay;
+      caller->next_handshake_time =
+          read_monotonic_clock() + (is_refused ? kRefusalRetryDelay : kHandshakeRetryDelay);
     }
     ++context_.counters.handshakes_failed;
     context_.report_error(
@@ -194,9 +201,40 @@ std::string PeerTable::find_refusal(const HandshakeResult& result) {
   if (node == context_.options.node ||
       std::ranges::count(directory_.get_addresses(*node), result.address) == 0) {
     directory_.refresh_addresses(*node);
+    send_refusal(result);
     return fmt::format("the cluster file does not list {} at this address", name);
   }
   return "";
+}
+
+// The initiator needs the final flight to authenticate the refusal. The refusal precedes it, so
+// that the initiator opens no session.
+void PeerTable::send_refusal(const HandshakeResult& result) const {
+  if (result.callee || !context_.encode_refusal_notice) {
+    return;
+  }
+  if (const Bytes notice = context_.encode_refusal_notice(*result.identity.node); !notice.empty()) {
+    send_record(result.address, DatagramType::kRefusal, result.id, *result.cipher, notice);
+    send_final_flight(result.address, result.id, result.final_flight);
+  }
+}
+
+bool PeerTable::receive_refusal(const HandshakeResult& result,
+                                std::span<const EarlyRecord> early_records) {
+  for (const EarlyRecord& record : early_records) {
+    if (parse_envelope(record.datagram)->type != DatagramType::kRefusal) {
+      continue;
+    }
+    Bytes buffer(record.datagram.size(), '\0');
+    const auto [status, notice] = result.cipher->decrypt_record(record.datagram, buffer);
+    if (status == RecordStatus::kAccepted) {
+      if (context_.handle_refusal_notice) {
+        context_.handle_refusal_notice(*result.callee, notice, context_.refresh_now());
+      }
+      return true;
+    }
+  }
+  return false;
 }
 
 void PeerTable::open_session(Peer& peer, HandshakeResult& result) {
@@ -244,14 +282,17 @@ void PeerTable::send_final_flight(const SocketAddress& address, SessionId id,
   }
 }
 
+void PeerTable::send_record(const SocketAddress& address, DatagramType type, SessionId id,
+                            RecordCipher& cipher, ByteView plaintext) const {
+  Bytes datagram(plaintext.size() + kRecordOverheadBytes, '\0');
+  if (cipher.encrypt_record(context_.make_envelope(type, id), plaintext, datagram) > 0) {
+    context_.send_datagram(address, type, id, ByteView(datagram).substr(sizeof(Envelope)));
+  }
+}
+
 void PeerTable::send_notice(const Session& session, ByteView notice) const {
   const SessionKeys& keys = *session.keys.current;
-  Bytes datagram(notice.size() + kRecordOverheadBytes, '\0');
-  if (keys.cipher->encrypt_record(context_.make_envelope(DatagramType::kData, keys.id), notice,
-                                  datagram) > 0) {
-    context_.send_datagram(session.address, DatagramType::kData, keys.id,
-                           ByteView(datagram).substr(sizeof(Envelope)));
-  }
+  send_record(session.address, DatagramType::kData, keys.id, *keys.cipher, notice);
 }
 
 void PeerTable::request_ack(Peer& peer, MonotonicTime now) {

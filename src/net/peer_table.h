@@ -65,6 +65,10 @@ class PeerTable {
   void handle_result(HandshakeResult& result);
   /// Returns why the authenticated peer may not have a session, or an empty string.
   std::string find_refusal(const HandshakeResult& result);
+  /// Sends the refusal notice, if there is one, to the node that started the handshake `result`.
+  void send_refusal(const HandshakeResult& result) const;
+  /// Returns true, and handles the notice, if one of `early_records` is an authentic refusal.
+  bool receive_refusal(const HandshakeResult& result, std::span<const EarlyRecord> early_records);
   void open_session(Peer& peer, HandshakeResult& result);
   /// Ends the handshake that this end started. Returns false if it was cancelled.
   bool finish_call(Peer& caller, SessionId id, std::vector<EarlyRecord>& early_records);
@@ -74,6 +78,8 @@ class PeerTable {
   std::unique_ptr<SessionKeys> install_keys(Peer& peer, HandshakeResult& result);
   void send_final_flight(const SocketAddress& address, SessionId id,
                          std::span<const Bytes> flight) const;
+  void send_record(const SocketAddress& address, DatagramType type, SessionId id,
+                   RecordCipher& cipher, ByteView plaintext) const;
   /// Sends kRenewalRequest or kCloseNotice at once.
   void send_notice(const Session& session, ByteView notice) const;
   [[nodiscard]] bool is_expired(const Session& session, MonotonicTime now) const;

@@ -105,7 +105,10 @@ void Transport::handle_datagram(const ReceivedDatagram& datagram) {
       handle_unknown_record(peer, datagram, envelope.session);
     }
   } else if (keys != nullptr && keys == peer->session->keys.current.get()) {
+    // This includes a refusal that the final flight has overtaken. The next handshake repeats it.
     handle_reset(*peer);
+  } else if (envelope.type == DatagramType::kRefusal) {
+    handle_unknown_record(peer, datagram, envelope.session);
   } else {
     ++context_.counters.datagrams_rejected;
   }

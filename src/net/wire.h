@@ -23,7 +23,13 @@ inline constexpr MonotonicTime kNever = MonotonicTime::max();
 /// Chosen at random by the initiator of a handshake.
 enum class SessionId : std::uint64_t {};
 
-enum class DatagramType : std::uint8_t { kHandshakeRequest, kHandshakeResponse, kData, kReset };
+enum class DatagramType : std::uint8_t {
+  kHandshakeRequest,
+  kHandshakeResponse,
+  kData,
+  kReset,
+  kRefusal
+};
 
 /// The kind of endpoint that sent a datagram.
 enum class Origin : std::uint8_t { kClient, kNode };
@@ -46,7 +52,7 @@ inline ByteView get_bytes(const Envelope& envelope) {
 inline std::optional<Envelope> parse_envelope(ByteView datagram) {
   Envelope envelope;
   if (datagram.copy(reinterpret_cast<char*>(&envelope), sizeof envelope) != sizeof envelope ||
-      envelope.version != kEnvelopeVersion || envelope.type > DatagramType::kReset) {
+      envelope.version != kEnvelopeVersion || envelope.type > DatagramType::kRefusal) {
     return std::nullopt;
   }
   return envelope;

@@ -34,6 +34,12 @@ ShardHost::ShardHost(const Components& components)
       process_cpus_(list_allowed_cpus()),
       // A normal recovery ends before the first check, so it logs no warning.
       next_status_time_(components.endpoint.read_clocks().monotonic + kStatusInterval) {
+  shard::Shard& shard = components.shard;
+  components.endpoint.set_refusal_handlers(
+      [&shard](NodeId node) { return shard.encode_fence_notice(node.get_shard()); },
+      [&shard](NodeId sender, ByteView notice, Instant now) {
+        shard.handle_fence_notice(sender.get_shard(), notice, now);
+      });
   apply_role_settings();
 }
 

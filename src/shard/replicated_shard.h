@@ -32,6 +32,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   void begin_shutdown() override { replica_.begin_shutdown(); }
 
+  // shard_recovery.cpp
+  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) const override;
+  void handle_fence_notice(ShardId sender, ByteView notice, Instant now) override;
+
   // shard_status.cpp
   [[nodiscard]] bool is_leader() const override { return leader_ != nullptr; }
   [[nodiscard]] std::string_view get_leadership_loss_cause() const override {
@@ -62,6 +66,12 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
     }
     /// Says why `shard` waits without a timeout, if it does.
     void append_warnings(ShardId shard, std::vector<std::string>& warnings) const;
+  };
+
+  /// The identity that `sender` has logged for this shard.
+  struct FenceReport {
+    ShardId sender;
+    state::PeerIdentity identity;
   };
 
   void apply_entry(ByteView entry) override;
@@ -102,6 +112,10 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   // shard_recovery.cpp
   void adopt_fences();
+  [[nodiscard]] bool is_later_generation(ShardId shard, state::PeerIdentity identity) const;
+  [[nodiscard]] bool is_same_shard(ShardId shard, state::PeerIdentity identity) const;
+  /// Returns false, and has no effect, unless `report` names a later generation of this shard.
+  bool handle_fence_report(FenceReport report);
   /// Acts on an `envelope` that names a later generation than this replica knows, of its sender or
   /// of this shard. Returns false for any other.
   bool handle_later_generation(ShardId sender, const site::Envelope& envelope);
@@ -206,6 +220,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   const bool has_accepted_files_ = should_clear_rollback_ || accepts_unverified_files_;
   /// `leader_` has appended a state::RollbackRecord.
   bool is_rollback_suspected_ = false;
+  /// The latest report of a later generation. A new `leader_` handles it before any request.
+  std::optional<FenceReport> fence_report_;
   /// The run for which `leader_` has appended an acceptance.
   std::optional<state::RunId> accepted_run_;
   /// What `leader_` announces while the log of an earlier format has no branch, or 0.

@@ -8,31 +8,57 @@ void ReplicatedShard::adopt_fences() {
   failover_buffer_.adopt_fences(state_->recovery.fence_count);
 }
 
-bool ReplicatedShard::handle_later_generation(ShardId sender, const site::Envelope& envelope) {
-  const auto is_later = [&](ShardId shard, state::PeerIdentity identity) {
-    return state::to_generation(identity) > state_->recovery.get_generation(shard);
-  };
-  const auto is_same_shard = [&](ShardId shard, state::PeerIdentity identity) {
-    const state::Incarnation known = state_->incarnations.get_incarnation(shard);
-    return known == 0 || known == state::to_incarnation(identity);
-  };
+bool ReplicatedShard::is_later_generation(ShardId shard, state::PeerIdentity identity) const {
+  return state::to_generation(identity) > state_->recovery.get_generation(shard);
+}
+
+bool ReplicatedShard::is_same_shard(ShardId shard, state::PeerIdentity identity) const {
+  const state::Incarnation known = state_->incarnations.get_incarnation(shard);
+  return known == 0 || known == state::to_incarnation(identity);
+}
+
+Bytes ReplicatedShard::encode_fence_notice(ShardId shard) const {
+  return shard != node_.id.get_shard() && state_->recovery.get_generation(shard) != 0
+             ? encode_bytes(router_.get_identity(shard))
+             : Bytes();
+}
+
+void ReplicatedShard::handle_fence_notice(ShardId sender, ByteView notice, Instant now) {
+  set_time(now);
+  if (const auto identity = decode_bytes<state::PeerIdentity>(notice); !identity) {
+    node_.metrics.increment(site::Counter::kMalformedMessages);
+  } else if (!state_->history.rollback) {
+    handle_fence_report({sender, *identity});
+  }
+}
+
+bool ReplicatedShard::handle_fence_report(FenceReport report) {
   const ShardId own = node_.id.get_shard();
-  if (is_later(own, envelope.receiver_incarnation)) {
-    // This shard is fenced, unless it is the successor, which has no catalog before its adoption.
-    if (leader_ && is_same_shard(own, envelope.receiver_incarnation) &&
-        state_->catalog.get_version() != 0 && !std::exchange(is_rollback_suspected_, true)) {
-      leader_->record_rollback({sender});
-    }
+  if (!is_later_generation(own, report.identity)) {
+    return false;
+  }
+  fence_report_ = report;
+  // This shard is fenced, unless it is the successor, which has no catalog before its adoption.
+  if (leader_ && is_same_shard(own, report.identity) && state_->catalog.get_version() != 0 &&
+      !std::exchange(is_rollback_suspected_, true)) {
+    leader_->record_rollback({report.sender});
+  }
+  return true;
+}
+
+bool ReplicatedShard::handle_later_generation(ShardId sender, const site::Envelope& envelope) {
+  if (handle_fence_report({sender, envelope.receiver_incarnation})) {
     return true;
   }
-  if (!is_later(sender, envelope.sender_incarnation)) {
+  if (!is_later_generation(sender, envelope.sender_incarnation)) {
     return false;
   }
   // Invariant: a successor sends nothing before all shards have fenced its predecessor. So this
   // shard was added since, and has no state that depends on that.
   if (leader_ && envelope.term != state::Term{} &&
       is_same_shard(sender, envelope.sender_incarnation) &&
-      (envelope.receiver_incarnation == 0 || is_same_shard(own, envelope.receiver_incarnation))) {
+      (envelope.receiver_incarnation == 0 ||
+       is_same_shard(node_.id.get_shard(), envelope.receiver_incarnation))) {
     leader_->get_recovery().adopt_generation(
         {sender, state::to_generation(envelope.sender_incarnation),
          state::to_incarnation(envelope.sender_incarnation), envelope.term});

@@ -226,6 +226,9 @@ void ReplicatedShard::create_leader() {
   for (const ShardId shard : node_.topology.list_shards()) {
     check_echo(shard);
   }
+  if (fence_report_) {
+    handle_fence_report(*fence_report_);
+  }
   accepted_run_.reset();
   record_acceptance();
   if (!is_log_accepted()) {

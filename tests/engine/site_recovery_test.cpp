@@ -61,6 +61,24 @@ class SiteRecoveryTest : public EngineTest {
                 ThrowsMessage<std::runtime_error>(HasSubstr(reason)));
   }
 
+  /// Does what the transport does when the leader of `sender_site` refuses the replicas of `site`.
+  void deliver_fence_notices(SiteId sender_site, SiteId site) {
+    const Bytes notice =
+        get_leader(sender_site).get_shard().encode_fence_notice(get_first_shard(site));
+    ASSERT_FALSE(notice.empty());
+    for (Node* node : cluster.list_replicas(site)) {
+      node->get_process().post_event([=](Actor& /*actor*/, Instant now) {
+        node->get_shard().handle_fence_notice(get_first_shard(sender_site), notice, now);
+      });
+    }
+  }
+
+  void expect_rollback(SiteId site) {
+    for (const Node* node : cluster.list_replicas(site)) {
+      EXPECT_EQ(node->get_shard().get_status().role, "rolled_back");
+    }
+  }
+
   Node& get_follower(SiteId site) {
     return cluster.get_node(
         {site, static_cast<ReplicaIndex>((get_leader(site).get_id().replica + 1) % 3)});
@@ -195,11 +213,44 @@ TEST_F(SiteRecoveryTest, RefusesUnsafeSteps) {
 TEST_F(SiteRecoveryTest, FencedSiteThatStillRunsStops) {
   fence_running_sites(cluster, {3}, {});
   run_for(500ms);
-  for (const Node* node : cluster.list_replicas(3)) {
-    EXPECT_EQ(node->get_shard().get_status().role, "rolled_back");
-  }
+  expect_rollback(3);
   EXPECT_NE(run_sql(0, "CALL shed_pair(0, 1)").status, Status::kCommitted);
   commit_sql(0, "CALL shed(1, 0, 1)");
+}
+
+TEST_F(SiteRecoveryTest, FenceNoticeStopsASiteWithoutSessions) {
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 60s);
+  EXPECT_THAT(get_leader(0).get_shard().encode_fence_notice(get_first_shard(3)), IsEmpty());
+  fence_running_sites(cluster, {3}, {});
+  run_for(500ms);
+  ASSERT_EQ(get_leader(3).get_shard().get_status().role, "leader");
+  deliver_fence_notices(0, 3);
+  run_for(100ms);
+  expect_rollback(3);
+}
+
+TEST_F(SiteRecoveryTest, FenceNoticeBeforeAnElectionStopsTheNextLeader) {
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 60s);
+  fence_running_sites(cluster, {3}, {});
+  Node& old_leader = get_leader(3);
+  faults.kill_nodes({&old_leader}, 100ms);
+  deliver_fence_notices(0, 3);
+  run_for(3s);
+  // A restarted replica does not copy rolled-back files.
+  for (const Node* node : cluster.list_replicas(3)) {
+    EXPECT_EQ(node->get_shard().get_status().role,
+              node == &old_leader ? "recovering" : "rolled_back");
+  }
+}
+
+TEST_F(SiteRecoveryTest, FenceNoticeDoesNotStopTheSuccessor) {
+  destroy_site(3);
+  recover_sites({3}, kNoSource);
+  deliver_fence_notices(0, 3);
+  run_for(100ms);
+  faults.transfer_leadership(get_leader(3));
+  run_for(500ms);
+  EXPECT_EQ(get_leader(3).get_shard().get_status().role, "leader");
 }
 
 TEST_F(SiteRecoveryTest, LoadedRowsFireNoRuleAndADisarmedRuleStaysDisarmed) {

@@ -19,6 +19,8 @@ class Relay {
   void start_repeating() { is_repeating_ = true; }
   /// From now on, precedes each record for the node with a copy that has a wrong tag.
   void start_forging() { is_forging_ = true; }
+  /// From now on, precedes each handshake response with a refusal that has a wrong tag.
+  void start_forging_refusals() { is_forging_refusals_ = true; }
   /// From now on, drops the datagrams for which `filter` returns true.
   void set_drop_filter(std::function<bool(DatagramType)> filter) {
     drop_filter_ = std::move(filter);
@@ -39,6 +41,13 @@ class Relay {
         Bytes forged(datagram.bytes);
         forged.back() ^= 1;
         send_bytes(destination, forged);
+      }
+      if (is_forging_refusals_ && envelope.type == DatagramType::kHandshakeResponse) {
+        socket_.send_datagram(destination,
+                              {.type = DatagramType::kRefusal,
+                               .origin = envelope.origin,
+                               .session = envelope.session},
+                              Bytes(kRecordOverheadBytes, '\0'));
       }
       if (!is_corrupting_) {
         send_bytes(destination, datagram.bytes);
@@ -81,6 +90,7 @@ class Relay {
   bool is_corrupting_ = false;
   bool is_repeating_ = false;
   bool is_forging_ = false;
+  bool is_forging_refusals_ = false;
   std::function<bool(DatagramType)> drop_filter_;
   std::vector<Bytes> requests_;
 };

@@ -84,6 +84,80 @@ TEST_F(SecurityTest, ChangingAnAddressFencesTheReplacedReplica) {
   EXPECT_THAT(node.messages, ElementsAre("before", "after"));
 }
 
+/// `node_` lists kSecondNode at the address of `listed_node_`.
+class RefusalTest : public EndpointTest {
+ protected:
+  RefusalTest() {
+    publish_directory();
+    node_.endpoint.set_refusal_handlers(
+        [](NodeId refused) { return "for " + make_node_identity(refused).name; }, {});
+  }
+
+  TestProcess& start_unlisted_node() {
+    EndpointOptions options = make_node_options(kSecondNode);
+    options.directory = {{kFirstNode, {"127.0.0.1", relay_.get_port()}}};
+    TestProcess& process = start_process(options);
+    process.endpoint.set_refusal_handlers({}, [this](NodeId sender, ByteView notice, Instant) {
+      EXPECT_EQ(sender, kFirstNode);
+      notices_.emplace_back(notice);
+    });
+    process.endpoint.send_message(to_peer_id(kFirstNode), "relayed", kReliable);
+    return process;
+  }
+
+  [[nodiscard]] bool forward_until(const std::function<bool()>& condition) {
+    return run_until([&] {
+      relay_.forward_datagrams();
+      return condition();
+    });
+  }
+
+  TestProcess& node_ = start_node(kFirstNode);
+  TestProcess& listed_node_ = start_node(kSecondNode);
+  Relay relay_{node_.options.listen_address};
+  std::vector<Bytes> notices_;
+};
+
+TEST_F(RefusalTest, UnlistedNodeGetsTheNoticeButNoSession) {
+  expect_delivery(listed_node_, node_, "before");
+  const TestProcess& unlisted_node = start_unlisted_node();
+  ASSERT_TRUE(forward_until([&] { return !notices_.empty(); }));
+  expect_delivery(listed_node_, node_, "after");
+  EXPECT_THAT(notices_, ElementsAre("for node-1.0"));
+  EXPECT_THAT(unlisted_node.connected_peers, IsEmpty());
+  EXPECT_THAT(node_.messages, ElementsAre("before", "after"));
+  EXPECT_THAT(node_.connected_peers, ElementsAre(to_peer_id(kSecondNode)));
+  EXPECT_THAT(node_.disconnected_peers, IsEmpty());
+}
+
+TEST_F(RefusalTest, NextHandshakeRepeatsALostNotice) {
+  int refusal_count = 0;
+  relay_.set_drop_filter(
+      [&](DatagramType type) { return type == DatagramType::kRefusal && ++refusal_count == 1; });
+  start_unlisted_node();
+  ASSERT_TRUE(forward_until([&] { return !notices_.empty(); }));
+  EXPECT_GT(refusal_count, 1);
+  EXPECT_THAT(node_.messages, IsEmpty());
+  EXPECT_THAT(node_.connected_peers, IsEmpty());
+}
+
+TEST_F(RefusalTest, RefusedNodeConnectsOnceItIsListed) {
+  start_unlisted_node();
+  ASSERT_TRUE(forward_until([&] { return !notices_.empty(); }));
+  node_.endpoint.set_directory({{kSecondNode, {"127.0.0.1", relay_.get_port()}}});
+  ASSERT_TRUE(forward_until([&] { return !node_.messages.empty(); }));
+  EXPECT_THAT(node_.messages, ElementsAre("relayed"));
+}
+
+TEST_F(RefusalTest, RefusalWithAWrongTagHasNoEffect) {
+  node_.endpoint.set_directory({{kSecondNode, {"127.0.0.1", relay_.get_port()}}});
+  relay_.start_forging_refusals();
+  const TestProcess& caller = start_unlisted_node();
+  ASSERT_TRUE(forward_until([&] { return !node_.messages.empty(); }));
+  EXPECT_THAT(notices_, IsEmpty());
+  EXPECT_GT(caller.endpoint.get_counters().datagrams_rejected, 0);
+}
+
 TEST_F(SecurityTest, RefusesClientsBeyondTheLimit) {
   transport_.max_client_count = 1;
   TestProcess& node = start_node(kFirstNode);
