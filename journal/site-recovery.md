@@ -43,4 +43,5 @@ Over half of the added instructions append the entries. Each participant appends
 |---|---|
 | `recover_site.sh smoke.toml`, 12 nodes | Passes, with no violation in 68,197 transactions |
 | `recover_site.sh storm.toml`, 36 nodes, `BACKUP_MS=8500` | Site 0 served 992 ms after its new nodes started, and the 11,400 reported commits matched the history. The run was void, with a send lag of 27 ms and 49 late answers, so it does not show that no unrelated trip is missed. |
+| `recover_site.sh storm.toml` on a quiet machine, at 9ca6e28b | Passes, with no violation in 1,389,688 transactions. Site 0 served 1,330 ms after its new nodes started, and the report's 10,957 half-lost commits matched the history |
 | 1,000,000 rows at one of 3 sites with 3 replicas, on tmpfs | The command took 1.4 s from a backup, and 2.7 s and 183 MiB from a replica |

@@ -66,7 +66,8 @@ I expected short top-class writes to preempt the shed, because its intents delay
 
 ## What remains
 
-- The goal of 99 in 100 is not shown: the shorter steps have no run on a quiet machine. On the loaded host, 23 of 24 were on time.
+- The goal of 99 in 100 is not met with certainty. With the shorter steps, two quiet runs had 40 and 39 of 40 on time, against 38 and 40 before. The last change came after 99 to 101 ms in the median, and 132 at most.
+  The top class had 100% and there was no election. The failed shed restarted once, for a reason that was not traced, and then missed its control point. On the loaded host, 23 of 24 were on time.
   The cost for the plain storm was not measured by itself.
 - On the loaded host, the run ends 43 ms after the start, of which 15 ms are the round trip. A worker thread shares
   its CPUs with the leaders, and a run that ends after about 95 ms misses the control point.

@@ -16,7 +16,7 @@ namespace {
 
 /// "FIRMBKUP". Frame i has the salt kMagic + i, so a missing or reordered frame is invalid.
 constexpr std::uint64_t kMagic = 0x50554B424D524946;
-constexpr std::uint32_t kVersion = 4;
+constexpr std::uint32_t kVersion = 3;
 /// The header, which holds every definition, is the largest frame.
 constexpr std::size_t kMaxPayloadBytes = 2 * program::kMaxRuleSetBytes;
 
@@ -110,9 +110,6 @@ BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
     header_ =
         decode_record<BackupHeader>(Bytes(read_frame()) + encode_bytes(header_.skipped_shards) +
                                     encode_bytes(header_.cluster_incarnation));
-  } else if (version == 3) {
-    header_ = decode_record<BackupHeader>(Bytes(read_frame()) +
-                                          encode_bytes(header_.cluster_incarnation));
   } else if (version == kVersion) {
     header_ = decode_record<BackupHeader>(read_frame());
   } else {

@@ -26,7 +26,7 @@ struct BackupHeader {
   WallTime steady_time;
   /// Those of sites that are saved in part. Version 2 lacks the list.
   std::vector<ShardId> skipped_shards;
-  /// The incarnation of site 0, which identifies the cluster. 0 before version 4.
+  /// The incarnation of site 0, which identifies the cluster. 0 before version 3.
   std::uint32_t cluster_incarnation = 0;
 };
 
