@@ -157,8 +157,13 @@ struct Caller {
   const program::Role& role;
   /// protocol::Hello::client_id.
   std::uint64_t client_id = 0;
+  /// Set while the shard needs a recovery. It replaces every denial.
+  const Error* refusal = nullptr;
 
   [[nodiscard]] Error make_denial(std::string_view action) const {
+    if (refusal != nullptr) {
+      return *refusal;
+    }
     return {Reason::kPermissionDenied,
             role.name.empty() ? std::string("the connection's role does not exist")
                               : fmt::format("role \"{}\" may not {}", role.name, action)};

@@ -42,6 +42,7 @@ Leader::Leader(const LeaderDependencies& dependencies, state::Term term)
                dependencies.background,
                sched::RunQueue(dependencies.node.options.scheduling_policy)},
       programs_(dependencies.programs),
+      predecessor_check_(dependencies.predecessor_check),
       initial_catalog_version_(dependencies.state.catalog.get_version()),
       link_(dependencies.node, term),
       reads_(

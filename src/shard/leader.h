@@ -20,6 +20,7 @@
 #include "shard/event_service.h"
 #include "shard/login.h"
 #include "shard/outcome_service.h"
+#include "shard/predecessor_check.h"
 #include "shard/publish_service.h"
 #include "shard/recovery_service.h"
 #include "shard/stream_service.h"
@@ -37,6 +38,7 @@ struct LeaderDependencies {
   replication::ReplicatedLog& log;
   ProgramCache& programs;
   BackgroundExecutor& background;
+  PredecessorCheck& predecessor_check;
 };
 
 class Leader final : public state::StateObserver {
@@ -169,6 +171,7 @@ class Leader final : public state::StateObserver {
 
   site::LeaderContext context_;
   ProgramCache& programs_;
+  PredecessorCheck& predecessor_check_;
   /// The catalog in use; null until the version that the term started with is compiled, and while
   /// the shard is loading.
   txn::CatalogPointer catalog_;

@@ -94,9 +94,14 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
     return Handling::kDeferred;
   }
   static const program::Role kUnknownRole;
-  const program::Role* defined_role = login.find_role(*catalog_);
+  const std::optional<Error> refusal =
+      predecessor_check_.find_refusal(context_.state, context_.node.get_site_count());
+  // Invariant: no later copy of a refused request takes effect, as after any other denial.
+  const bool is_refused = refusal && (std::holds_alternative<protocol::Execute>(request) ||
+                                      std::holds_alternative<protocol::Define>(request));
+  const program::Role* defined_role = is_refused ? nullptr : login.find_role(*catalog_);
   const Caller caller{peer, catalog_, defined_role != nullptr ? *defined_role : kUnknownRole,
-                      login.client_id};
+                      login.client_id, refusal ? &*refusal : nullptr};
   Handling handling = Handling::kDone;
   std::visit(
       boost::hana::overload(

@@ -88,7 +88,8 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
   // The reply waits for one log entry, which confirms the leadership and advances the horizon.
   context_.log.run_after(
       context_.log.request_confirming_entry(),
-      [this, request, peer = caller.peer, catalog = caller.catalog, role = &caller.role] {
+      [this, request, peer = caller.peer, catalog = caller.catalog, role = &caller.role,
+       refusal = caller.refusal != nullptr ? caller.refusal->message : std::string()] {
         std::optional<Outcome> outcome = context_.state.outcomes.find_outcome(request.id);
         const bool is_in_stream = outcome.has_value();
         if (!is_in_stream && !request.id.is_from_client() &&
@@ -103,6 +104,8 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
           // The deadline tells an undecided transaction from an id that the site does not know.
           if (const txn::Transaction* transaction = coordinator_.find_transaction(request.id)) {
             outcome->info.deadline = transaction->info.deadline;
+          } else if (!refusal.empty() && !request.is_closed) {
+            outcome->decision = {.error = {Reason::kNotRetained, refusal}};
           }
         } else if (is_in_stream &&
                    get_access(*role, *catalog, context_.state, protocol::StreamKind::kOutcomes,

@@ -147,6 +147,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (state_->history.rollback) {
     return true;
   }
+  predecessor_check_.observe_message(*state_, sender.get_shard(), envelope->receiver_incarnation);
   if (handle_later_generation(sender.get_shard(), *envelope)) [[unlikely]] {
     return true;
   }

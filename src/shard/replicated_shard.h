@@ -192,6 +192,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   site::SiteRouter router_{node_};
   LinkChecker link_checker_{node_, router_};
   site::FailoverBuffer failover_buffer_;
+  PredecessorCheck predecessor_check_;
   ProgramCache programs_;
   ClientRegistry clients_;
   replication::Replica replica_;

@@ -203,8 +203,9 @@ void ReplicatedShard::create_leader() {
   node_.steps.adopt_forward_offset(state_->clock.forward_offset);
   node_.metrics.increment(site::Counter::kLeaderships);
   router_.set_own_term(term);
-  leader_ = std::make_unique<Leader>(
-      LeaderDependencies{node_, *state_, router_, replica_, programs_, background_}, term);
+  leader_ = std::make_unique<Leader>(LeaderDependencies{node_, *state_, router_, replica_,
+                                                        programs_, background_, predecessor_check_},
+                                     term);
   if (const auto record = versions_.make_initial_record(state_->version)) {
     leader_->record_version(*record);
   }

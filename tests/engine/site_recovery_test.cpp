@@ -79,6 +79,12 @@ class SiteRecoveryTest : public EngineTest {
     }
   }
 
+  Result<DefinitionResult> submit_marker_table() {
+    return clients[0]->run_request<Result<DefinitionResult>>(
+        &client::ClientCore::apply_definitions,
+        std::string("CREATE TABLE marker (site integer PRIMARY KEY) WITH (site_column = site)"));
+  }
+
   Node& get_follower(SiteId site) {
     return cluster.get_node(
         {site, static_cast<ReplicaIndex>((get_leader(site).get_id().replica + 1) % 3)});
@@ -127,6 +133,55 @@ TEST_F(SiteRecoveryTest, EmptySiteDoesNotDenyACommitOfItsPredecessor) {
   EXPECT_EQ(decision.status, Status::kOutcomeUnknown);
   EXPECT_EQ(decision.error.reason, Reason::kNotRetained);
   EXPECT_EQ(get_load(3, 0), kInitialLoad - 1);
+}
+
+TEST_F(SiteRecoveryTest, EmptySitesRefuseRequestsUntilTheirRecovery) {
+  const auto is_refusal = FieldsAre(Reason::kSiteUnreachable, HasSubstr("firmdb site recover"), 0);
+  const SourceFactory backup = take_backup(*clients[1], {0, 3});
+  destroy_site(0);
+  destroy_site(3);
+  run_for(3s);
+  // The sites still refuse after a failover, and without further messages from their neighbors.
+  faults.isolate_sites({0, 3}, Direction::kBoth, 6s);
+  faults.transfer_leadership(get_leader(0));
+  run_for(4s);
+  for (const SiteId site : {SiteId{0}, SiteId{3}}) {
+    clients[site] = &connect_client(site, "admin");
+    const Decision decision = run_sql(site, "CALL shed(0, 0, 1)");
+    EXPECT_EQ(decision.status, Status::kAborted);
+    EXPECT_THAT(decision.error, is_refusal);
+  }
+  EXPECT_THAT(submit_marker_table(), testing::VariantWith<Error>(is_refusal));
+
+  run_until(faults.get_repair_time() + 2s);
+  recover_sites({0, 3}, backup);
+  commit_sql(0, "CALL shed_pair(0, 1)");
+  commit_sql(3, "CALL shed_pair(0, 1)");
+  EXPECT_THAT(submit_marker_table(), testing::VariantWith<DefinitionResult>(testing::_));
+}
+
+TEST_F(SiteRecoveryTest, SiteThatGotDefinitionsInIsolationDoesNotDenyAnEarlierCommit) {
+  const Submission submission = commit_sql(0, "CALL shed_pair(0, 1)");
+  faults.isolate_sites({0}, Direction::kBoth, 3s);
+  destroy_site(0);
+  run_for(1s);
+  clients[0] = &connect_client(0, "admin");
+  ASSERT_THAT(submit_marker_table(), testing::VariantWith<DefinitionResult>(testing::_));
+  run_for(6s);
+  const auto result =
+      clients[1]->run_request<Result<Outcome>>(&client::ClientCore::get_outcome, submission.id);
+  EXPECT_EQ(std::get<Outcome>(result).decision.status, Status::kOutcomeUnknown);
+  EXPECT_THAT(run_sql(0, "INSERT INTO marker VALUES (0)").error.message,
+              HasSubstr("firmdb site recover"));
+}
+
+TEST_F(SiteRecoveryTest, ClusterThatIsErasedSiteBySiteAcceptsDefinitions) {
+  for (SiteId site = 0; site < cluster.get_site_count(); ++site) {
+    destroy_site(site);
+    run_for(2s);
+  }
+  clients[0] = &connect_client(0, "admin");
+  EXPECT_THAT(submit_marker_table(), testing::VariantWith<DefinitionResult>(testing::_));
 }
 
 TEST_F(SiteRecoveryTest, ReplicaThatIsOneCommitBehindLosesThatCommit) {
