@@ -20,6 +20,13 @@ replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
   return replica_options;
 }
 
+void update_replica_delays(site::NodeContext& node, const replication::Replica& replica) {
+  node.replica_round_trip = replica.get_shard_round_trip();
+  // A wait for a CPU is no stall to tolerate, because shedding shortens it.
+  node.recurring_stall_time = std::chrono::floor<Duration>(replica.get_recurring_stall_time() *
+                                                           (1 - node.network.get_cpu_shortage()));
+}
+
 }  // namespace
 
 ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
@@ -272,10 +279,7 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
   if (node_.voters != replica_.get_configuration().get_voters()) [[unlikely]] {
     adopt_voters();
   }
-  node_.replica_round_trip = replica_.get_shard_round_trip();
-  // A wait for a CPU is no stall to tolerate, because shedding shortens it.
-  node_.recurring_stall_time = std::chrono::floor<Duration>(replica_.get_recurring_stall_time() *
-                                                            (1 - node_.network.get_cpu_shortage()));
+  update_replica_delays(node_, replica_);
 
   programs_.compile_catalog(state_->catalog);
   complete_topology();
