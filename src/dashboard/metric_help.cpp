@@ -125,6 +125,7 @@ constexpr auto kMetricHelp = std::to_array<MetricHelp>({
     {"firmdb_episodes", "Sensors and timers with an open episode"},
     {"firmdb_episode_memory_bytes", "Estimated memory of open episodes"},
     {"firmdb_history_bytes", "The part of the row memory that holds the tables' history"},
+    {"firmdb_window_memory_bytes", "The part of the row memory that windows take"},
     {"firmdb_old_version_bytes", "Memory of superseded row versions"},
     {"firmdb_storage_log_syncs_total", "Synchronous log writes"},
     {"firmdb_storage_log_ring_syncs_total",

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 /// A large catalog takes seconds to copy and compile.
 constexpr int kMaxPollCount = std::chrono::minutes(5) / kPollInterval;
+constexpr int kMaxSilencePollCount = std::chrono::milliseconds(300) / kPollInterval;
 constexpr std::size_t kLoadStepBytes = std::size_t{32} << 10U;
 constexpr std::size_t kParallelLoadStepCount = 32;
 constexpr std::uint64_t kRowsPerProgressLine = 500'000;
@@ -27,7 +28,7 @@ class SiteRecovery {
 
   void run_to_completion() {
     check_lost_sites(options_);
-    surveys_ = caller_.run_step(survivors_, state::SurveyStep{});
+    survey_survivors();
     ClusterView cluster = make_cluster_view(options_, lost_shards_, surveys_);
     // A site that is heard is either not lost, or already recovered.
     if (!options_.is_dry_run || find_heard_shard(surveys_)) {
@@ -58,6 +59,15 @@ class SiteRecovery {
   }
 
  private:
+  // A leader that has just been elected counts every contact as heard, until a silence shows.
+  void survey_survivors() {
+    surveys_ = caller_.run_step(survivors_, state::SurveyStep{});
+    for (int count = 0; count < kMaxSilencePollCount && find_heard_shard(surveys_); ++count) {
+      environment_.sleep_for(kPollInterval);
+      surveys_ = caller_.run_step(survivors_, state::SurveyStep{});
+    }
+  }
+
   template <typename... Arguments>
   void print_progress(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     environment_.print_progress(fmt::format(format, std::forward<Arguments>(arguments)...));

@@ -66,12 +66,8 @@ TEST_F(CatalogCommandTest, NewClusterChangesARuleWithoutSiteZero) {
   expect_rule_change_without_center_0();
 
   get_cluster().start_nodes();
-  CommandResult recovery;
-  // A leader that has just been elected counts every contact as heard.
-  ASSERT_TRUE(wait_until([&] {
-    recovery = run_cluster_command({"site", "recover", "0", "--from", "empty", "--accept-loss"});
-    return recovery.output.find("still hear site 0") == std::string::npos;
-  }));
+  const CommandResult recovery =
+      run_cluster_command({"site", "recover", "0", "--from", "empty", "--accept-loss"});
   ASSERT_EQ(recovery.exit_code, 0) << recovery.output;
   EXPECT_TRUE(wait_until([&] { return run_cluster_command({"status"}).exit_code == 0; }));
 }
