@@ -34,7 +34,7 @@ std::map<NodeId, NodeCpus> plan_node_cpus(const std::vector<NodeId>& nodes, CpuL
     for (std::size_t index = 0; index < replicas.size(); ++index) {
       NodeCpus& node_cpus =
           plan[replicas[index]] = {.process_cpus = shared_cpus,
-                                   .use_send_thread = follower_count <= 3 * shared_cpus.size(),
+                                   .use_send_thread = follower_count <= 2 * shared_cpus.size(),
                                    .shares_cpus = !has_leader_cpus && replicas.size() > 1};
       if (has_leader_cpus) {
         // A shard's replicas get different CPUs, so that one stalled CPU does not stop a majority.
