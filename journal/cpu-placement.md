@@ -217,8 +217,12 @@ for each long wait to about 20%. The rarer sleep does not remove every burst, as
 | None | 75.0 | 62 | 26.2 |
 | Three times the credits | 64.8 | 71 | 27.0 |
 | Iterations of 0.9 ms while saturated | 63.0 | 61 | 30.3 |
-| A send thread with up to three followers on a CPU, instead of two (kept) | 84.8 | 66 | 27.1 |
+| A send thread with up to three followers on a CPU, instead of two | 84.8 | 66 | 27.1 |
 | Both of the last two | 68.8 | 61 | 30.9 |
 
 Longer iterations sent a fifth fewer datagrams and still committed less, as in `loop-pacing.md`. So did a linger of 1.6 ms for messages to sibling shards: 15,000 datagrams a second instead of 18,600,
 and 65% of the lowest class instead of 69%, in one pair on another host. Neither is kept. So the count of datagrams alone is not the limit.
+
+**Wrong guess:** I kept the send thread on the strength of its first run. In a pair against 50489420 it raised the lowest class from 76 to 90%, but the top class fell from 100 to 99.94%, with 5 late answers and a p99 of 50 ms instead of 33.
+The same threshold had also switched the thread on in `overload.toml`. That confounds the previous section's row "one wait of 4 ms counts fully" and its second table. With the threshold back at two followers, `overload.toml` had 100 and 99.993%
+of the top class, 20 and 13% of the second and no late answer; the old signal between those runs had 99.995 and 12%. The 18 sites use the thread with either threshold.

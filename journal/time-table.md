@@ -155,3 +155,23 @@ Two runs on 96 machines of 6 virtual CPUs, with the bare probe. Both are void fo
 | Second | 93.1 | 99.4 | 5,262 |
 
 The lowest class had 62 to 67%. The last sites were last because their machines stalled, up to 46% of the time. The misses are 6 and 11 times the limit's, against 76 times before and a goal of 2.
+
+## The storm on one machine, after wide and live transactions, recovery and signals
+
+One quiet run, with a new profile. Every class had 100%, with no election and no violation, on 9.1 cores. The limit is the network floor plus a witness's round trip.
+
+| p50 / p99 in ms | Reading to check | Votes | Witness | Home's log, and the answer | Total | Limit |
+|---|---|---|---|---|---|---|
+| | 1.6 / 2.7 | 10.6 / 14.0 | 7.2 / 8.7 | 2.2 / 4.2 | 21.9 / 27.2 | About 19.5 |
+
+| % of the main thread: median / 90% / last | Leaders | Followers |
+|---|---|---|
+| Computing and receiving | 27 / 49 / 50 | 11 / 16 / 17 |
+| Sending | 12 / 16 / 16 | 2 / 2 / 2 |
+| Waiting for a message or timer | 61 / 67 / 67 | 87 / 91 / 92 |
+| Of all that, queued for a CPU | 0 / 0 / 1 | 10 / 17 / 17 |
+| Beside it, a log write in flight | 5 / 5 / 5 | 65 / 69 / 71 |
+| A site's top class, p99 in ms | 27 / 30 / 30 | |
+
+The last sites (8, 3 and 0) waited for others; their threads were at most 45% busy. On another host, one pair against 50489420 had 8.44 cores against 8.25, and a p99 of 25.7 ms against 25.6. So the new features cost about 2% more than the cheaper actions saved.
+`contended_hosts.toml` had 99.73% against 99.82% in that pair, with 0.5 and 0.2% of steal. The limit at higher loads is the home leader's thread: `cpu-placement.md`.

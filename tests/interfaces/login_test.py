@@ -120,7 +120,7 @@ class EmptySiteTest(LoginTestCase):
         finally:
             os.kill(supervisor_id, signal.SIGCONT)
         end_time = time.monotonic() + TIMEOUT_SECONDS
-        while "does not exist" not in self.run_sql("--site=2", "-c", "TABLE feeder").stderr:
+        while "site recover" not in self.run_sql("--site=2", "-c", "TABLE feeder").stderr:
             self.assertLess(time.monotonic(), end_time)
         port = self.start_gateway("--site", "2")
         for site in (0, 2):
