@@ -89,7 +89,7 @@ def main() -> int:
     if options.known_issues:
         passing_names = [name for name in known_issues["deterministic"] if verdicts[name] == "pass"]
         for name in passing_names:
-            print(f"{name} passes: remove it from known_issues.toml and from the README's known issues")
+            print(f"{name} passes: remove it from known_issues.toml and from docs/known-issues.md")
         return 1 if passing_names else 0
     return 0 if counts["pass"] == len(scripts) else 1
 
