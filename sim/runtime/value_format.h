@@ -8,6 +8,7 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/codec.h"
@@ -35,6 +36,8 @@ std::string format_value(const T& value) {
   };
   if constexpr (std::is_arithmetic_v<T>) {
     return fmt::format("{}", value);
+  } else if constexpr (std::is_convertible_v<T, const char*>) {
+    return sim::format_value(std::string_view(value));
   } else if constexpr (std::is_same_v<T, WallTime>) {
     return value == WallTime{} ? "0" : format_time(value);
   } else if constexpr (std::is_same_v<T, Timestamp>) {

@@ -13,6 +13,14 @@ namespace {
 
 using testing::Contains;
 
+TEST(FindingsTest, FormatsCharacterPointersAndArraysAsText) {
+  Findings findings;
+  const char* const pointer = "pointer";
+  findings.expect(false, "check", "{} {}", pointer, "array");
+  ASSERT_EQ(findings.violations.size(), 1);
+  EXPECT_EQ(findings.violations.front().description, R"("pointer" "array")");
+}
+
 Scenario make_scenario() {
   Scenario scenario{.sensors = SensorWorkloadOptions{}, .has_lagging_subscriber = true};
   scenario.transactions.interactive_ratio = 0;
