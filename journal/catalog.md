@@ -67,3 +67,41 @@ point to each other and to tables, so they are shared all together or not at all
   thread kept a block in each.
 - A typical catalog compiles in milliseconds, but 100,000 rules take seconds, and a restarted node can
   win an election meanwhile. It now reports a warning, and hands over after 250 ms.
+
+## Catalog changes as built
+
+A DDL script produces one new catalog version, which each site adopts atomically. A firing and all of
+its descendants use the version at which the rule fired. A node keeps the 128 latest versions that it
+compiled, or as few as 4 if they differ by more than 16 MiB of memory. A node that has skipped a version uses the next one, if no
+procedure was compiled in between. A firing of any other version aborts with `catalog_changed`, as does any use of a dropped table.
+
+A client's transaction uses the version at its start. It aborts with `catalog_changed`, and can be repeated, in these cases:
+
+| Transaction | Change before its commit is proposed |
+|---|---|
+| One that writes | A rule of a written table |
+| A block with children that have not run yet | A rule of any durable table, or any procedure |
+| A block that writes a table with rules, or calls a procedure afterwards | Any procedure is replaced or dropped |
+| A block that arms or disarms a rule | That rule is dropped |
+
+A single statement counts as a block if it has locking reads, or starts to read after the change.
+
+A change costs time in proportion to the rules that it changes. Changing a procedure or a durable table's
+rule, or altering or dropping a table, also compiles all procedures again, and `ADD COLUMN` the table's `UPDATE` rules that have an `OLD` row. With 100,000 rules on three sites of one
+32-vCPU machine (`experiments/large_catalog/load_rules.py`):
+
+| | Measured |
+|---|---|
+| Creating them from one file | 27 s |
+| One more `CREATE RULE` | 20 ms |
+| Memory of a node | 410 MiB |
+| Restart of all nodes | 4.5 to 9.2 s |
+
+Every node compiles the rules at a low priority, and serves the previous version meanwhile. On that machine,
+the load caused no election, and none of 9,078 critical calls failed. These still wait for a compilation, up to about
+a second for a script of 1 MiB: the client that sent it, a newly elected leader, and a child from a site that
+has finished first.
+
+A restarted node reports a warning until it has compiled
+the catalog; wait for that to clear before restarting the next. Until then it
+[leads only if no other replica can](../docs/replication.md#failover).

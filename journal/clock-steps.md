@@ -130,3 +130,85 @@ The run itself was not repeated; `DelayedProbeTest` reproduces the steps.
 
 The least round trip grows by 1 ms a second, so that a longer route is accepted in the end. A queue that delays *every* probe by 40 ms for over 38 s is therefore taken for
 a route, and site time then drifts by half of it. A real step during a delay is followed as before, with the delay's error.
+
+## Special cases and constants
+
+The manual states the rules. These are their special cases and constants, as built.
+
+### Steady time
+
+A site's **step offset** is the sum of its backward steps, and its **steady time** is site time plus that offset. Steady
+time never steps back. The log stores the offset, and every replica also measures the steps, in case the leader fails
+before it has logged one.
+
+| In steady time | So that |
+|---|---|
+| The deadline in a client's transaction id, and the [horizon](../docs/commit-protocol.md#garbage-collection) | The fence against repeated requests never falls, and stops no new request |
+| A stored reading's expiry | It expires `valid_for` after it was sampled, whatever its time column says |
+| Episodes | Their intervals measure elapsed time |
+| The time at which a hold-off was logged, less the forward steps | Its end moves with a step, whatever `firmdb_hold_offs.ends_at` says |
+
+Everything that a user or another site sees is in site time, except `TransactionId::get_client_deadline()`. A published
+sample carries the offset that its client knew, so it keeps its age if it arrives after a step. A read reply and a
+handed-over child carry the sender's time. A receiver whose clock is behind by over 2 x `max_clock_error` shortens
+their expiries by the difference, so the sites need not step together.
+
+### Timestamps
+
+Commit timestamps never fall, so they stay ahead of Unix time after a backward step: by 1 s after a leap second, and by
+8 hours, at every site, after one site was 8 hours ahead. A site that sees a timestamp over 375 ms ahead adds a multiple
+of 500 ms to its own. All sites arrive at the same multiple, so [real-time order](../docs/transactions.md#isolation) holds
+within the clock error again after at most 375 ms plus a heartbeat for each hop.
+
+### A site whose clock is behind
+
+A publication carries its publisher's wall clock. If that is ahead of site time by over 2 x `max_clock_error` + 10 ms, and most
+neighbors are ahead by as much, the site's clock is outvoted. A site that hears fewer than two neighbors also needs its own clock before its last
+backward step as a witness, unless their last reports showed that the step was a correction. That witness counts until the site has passed the time of
+that step by `valid_for`, or without a limit if the cluster has no other site.
+
+| A sample | Its age is measured by |
+|---|---|
+| Is stamped in the site's future | The witnesses' clock. So correct sensors keep firing their rules. |
+| Arrives within 5 s of evidence that sensors share the site's clock: one stepped back within 5 s of the site, or one that was judged by the site's clock has continued within 2 x `valid_for` | The site's clock |
+| Arrives over 5 s after the step at a site that hears no neighbor | The site's clock. So a publisher that has missed a correction stops no rule. |
+| Any other | The witnesses' clock. If it is fresh only by the site's, it is rejected with an error that names the lag. |
+
+A client that has called `get_site_time`, or has written readings through SQL, is no witness, because its samples may have site time.
+Correct the clock soon: after a gap in their samples, sensors that share it are rejected, or their readings expire early by the lag.
+
+### Restart of a site
+
+While all replicas of a site are down, its clocks can step back unseen, and the downtime then looks shorter than it was. So a replica
+that is elected before it has followed a leader since its start **expires the site's readings**, whatever their `valid_for`:
+
+- A transaction gets `stale_reading` until the sensor's next sample, or until the same one is published again. Expiry rules still fire after `valid_for`.
+- A pending firing that depends on a reading aborts with `stale_reading`, as does its contingency. Unless its rule repeats at an interval, that publication fires it again.
+
+A failover or a rolling restart expires nothing, unless the site has one replica or the log has a forward step that the new leader
+has not measured: it may have been paused until after the correction. If the new leader's time is behind its log, it takes
+twice the difference, and at most 60 s more, as the step.
+
+### Limits
+
+A reading can outlive `valid_for` by as much as its site's clock is behind its sensor's, if it arrives at least that late and
+[no two witnesses](../docs/clocks.md#a-site-whose-clock-is-behind) outvote the site, or other sensors share the site's clock. That includes a sample from before a
+leap second that its application publishes after it. Such a sample equals a new one of a sensor that shares the site's clock, which must fire its rules.
+For the same reason it replaces a newer sample that is stamped over 250 ms in the site's future, until the sensor's next one.
+
+A restarted site learns of a forward step of over 100 ms that it made while it was down. If its new leader's machine has
+not rebooted, the monotonic clock shows the step. Otherwise the site compares its time with its neighbors', and asks for their last forward step.
+If most of them were down too and made the same step, or fewer than two answer, that step ages a hold-off like a downtime.
+After a backward step that no running replica sees, a hold-off lasts
+longer by at most the time between two log entries. A hold-off that starts before a step, or up to 60 s after it, counts from its log
+entry instead of its event, and so lasts longer by its firing's latency plus 15 ms. At a site that has ever stepped, the same
+applies to its leader's restart.
+
+After a step that no leader logged, `get_outcome` [fences](../docs/commit-protocol.md#garbage-collection) an id and answers at once for the
+client that created it. Another client can get `in_progress` for up to the size of the step, and at most 61 s.
+
+A hold-off must have ended both at the firing's event time and by the clock of the site that stores it. So it lasts longer while that
+site's clock is behind the rule's site's.
+
+While a sensor's clock differs from its site's, and the site is not outvoted, its samples are ignored as expired or
+rejected as being in the future.

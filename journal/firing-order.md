@@ -46,3 +46,26 @@ Aborting unconditionally starves in two ways. A rule that repeats faster than it
 which each firing starts at its limit and is aborted one sample later, so none commits. And a monitor
 that fires on every sample aborts each attempt of a slower trip. So a firing whose episode is still open
 is protected from less critical firings and from most equally critical repeats, which are refused instead.
+
+## Special cases as built
+
+| While a firing waits | |
+|---|---|
+| At once | The earlier ones are scheduled at its criticality, if that is higher; one whose votes are overdue restarts for that. A sample that an `until_committed` rule skips raises that rule's open firing in the same way, also to what the rule's procedure would give a child for that sample, which a probe finds. Their outcomes and `current_criticality()` keep their own. |
+| After 33% of the time that it had left | It aborts those that have not proposed commit, and their contingencies, with `superseded`. |
+| After 60%, or as soon as all that remain are at unreachable sites, or undecided 20 ms after their deadlines | It starts anyway. Its outcome has a message that says so, unless it fails with another, and `firmdb_unordered_firings_total` counts it. |
+
+A firing that starts anyway, and each of its descendants, raises a [fence](../docs/commit-protocol.md#fences) at its sensor's site, at its home, and at every site that it reads or writes.
+For two minutes those sites refuse the writes of the superseded firings and their descendants, which abort with `superseded`. So they cannot overwrite it, even if their homes never hear from the sensor's site.
+One that already has such a site's vote either aborts or commits before the later firing. The later one commits without waiting for it, unless it reads or guards a value
+that depends on that outcome. As behind any undecided write, the row and its change stream follow once the outcome is known.
+
+A firing whose result is overdue delays no other, but is superseded and fenced by the same rules. A retry under `until_committed` spares the overdue firings of its own episode.
+
+The time is that of the rule's own deadline, so give a rule a `deadline` close to its children's.
+
+A firing does not abort an earlier one whose episode is still open if that, or a descendant at any site, is more critical. A repeat never aborts a more critical one, except that of a `once` rule for that rule's ended episodes. Nor does a
+repeat abort an equally critical one of another rule, or one of its own rule that started while it waited.
+It is refused with `deadline_missed` after the 60% instead. So a rule that repeats faster than its action
+commits loses some firings, and the others take effect in order. A sensor has at most 256 open firings;
+beyond that, the least critical waiting one is refused with `overload`. A firing with another home reports either refusal as `superseded`.

@@ -58,3 +58,20 @@ A relayed message now records its source, and a ballot or a request for recovery
 
 A remaining replica turns its site into a remaining site, which the same checks keep out. Refusing the copy would not be sound: a first
 start that loses power after one replica's first write also leaves two empty disks.
+
+## Rollback detection as built
+
+A **run** is the part of a site's log between two restarts of a majority of its replicas. A leader starts one, with a random 28-bit
+id, if its process has neither led nor followed, or has seen a majority recover at once. It also starts one, without asking its
+neighbors, if its clock has jumped forward by over 1 s between two events, because it may have been restored with its memory. A **point** is a run id, and the index and term of a
+committed entry.
+
+| Who | Rule |
+|---|---|
+| Sender | Every message has the point of the applied log. Until the receiver echoes the current run, it also has **ancestors**: the ends of the last four runs, and the receiver's echo if the log contains it. |
+| Receiver | Drops a message of another run than the newest point that it knows of that site, unless an ancestor includes that point, and answers such a heartbeat with its echo. It adds the newest points to its next entry, so it logs nothing that depends on a point without that point. |
+| Both | A heartbeat **echoes** the newest point of its receiver. A leader whose log lacks an echo appends a rollback record and takes no more requests. Once that commits, the site [stops](../docs/operations.md#a-site-on-older-copies). |
+| A leader that has no neighbor's echo | Also appends a rollback record if its log lacks the point that a client of the same incarnation has seen, and that client's role can write. It ignores a point from before the last **acceptance** in its log: once in each run, a leader logs its steady time when it has an echo or an operator's option. |
+| First leader of a run | Asks each neighbor for its echo. Until all have answered or 500 ms has passed, it serves nothing, and no peer adopts its point. With a majority of [unverified files](../docs/replication.md#file-status) it waits without a limit, and then renumbers its streams. |
+
+A deposed leader can lack an echo too. That point was committed in a later term before the record existed, so the record never commits.

@@ -103,3 +103,39 @@ voting, and one NaN failed a whole `COPY`. These options were compared by argume
 | Store the sample, and look for a NaN on each read | A read decodes only the columns that it uses. An expiry rule's `OLD.mw >= 1000` is true for NaN, which trips a healthy line. |
 | Store the old values with an earlier sample time | Needs no change to reads, but reports a time that no sensor sent. |
 | Store the sample followed by the last one that had data | Chosen. A read compares the row's first byte with the column count, and an expiry rule has real values, also after a failover. |
+
+## Special cases as built
+
+A few seconds after it expires, a reading is **released**: the site keeps about 50 bytes with its key and time, so that readers still fail
+and name it, until it is [deleted](../docs/sql.md#retiring-sensors). Its other values become NULL, for `COPY TO` and for later rules, unless the table has
+[history](../docs/signals.md#history), or an enabled rule that is `ON DELETE` or has `OLD`, a window, `pickup_delay` or `reset_when`.
+
+**Missing data** expires the whole reading at once, until the next sample without a NaN. It fires no
+`ON UPDATE` rule, ends no episode, and is exempt from `CHECK` constraints. It fires `ON DELETE` rules with
+its own timestamp as `event_time` and the last sample that had data as `OLD`; if there was none, nothing
+fires. Queries never see the NaN; `COPY TO` exports it. Use NULL for a value that may be absent from a valid sample.
+
+**Order.** A site handles one client's samples of one sensor in the order in which they were published,
+through packet loss and failover. A sample that arrives before its predecessor waits until that one is
+acknowledged or has expired. Other sensors, even those of the same request, do not wait. Samples that
+different clients publish for one sensor are ordered only by their timestamps.
+
+**Backlog.** When readings arrive faster than the leader stores them, a newer sample replaces its sensor's
+waiting one only if both match the same rules and the waiting one fires nothing: it matches no rule, or
+continues episodes of `'once'` rules without `OLD`, `pickup_delay` or `reset_when`. A table with history or windows replaces none. A replaced sample counts as accepted. A firing that overload sheds is
+recorded as refused. In a [storm](../docs/overload.md#storms-of-firings), those of one sample share an outcome, and the samples of critical rules overtake those of other sensors.
+
+A transaction that finds an expired reading waits for the next sample and then runs again (**forced
+wait**). It aborts with `stale_reading` at its control point, or twice `valid_for` after the time of the sample
+that it found. A sensor that has never reported aborts its reader at once.
+
+A reading also counts as expired if it would expire before its reader could commit. Children inherit that
+expiry as their deadline, so a rule's check needs its readings to last 1.25 times as long as the rule's
+fastest child of the last second needed at that site, up to half of `valid_for`.
+A check that triggers a child with a contingency is exempt, and so is a query with `is_fresh`.
+
+`is_fresh` never skips a reading that had over half of `valid_for` left when it was requested, so it always counts a sensor that
+reports twice in each `valid_for`. If such a reading cannot last until the commit, its reader waits for the next sample as above.
+If any reading expires while the transaction waits for other rows, it reads again, because a newer sample may have arrived. A
+transaction block cannot, and skips the reading or fails with `stale_reading`. If a statement repeats a read of readings from an earlier
+statement, its readings count as requested when that one started.

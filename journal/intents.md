@@ -97,3 +97,96 @@ The patch understates the published designs. It keeps promises and the validatio
 fixed order could decide more guards at the vote, and it does not reorder held prepares by priority.
 Holding only the prepares whose rows are near a bound might gain the tail without the margin's cost;
 that was not tried.
+
+## Conflicts as built
+
+#### Intents
+
+An update that needs no read ([which ones](../docs/sql.md)) travels to its site as an **intent**: set, add,
+least or greatest. Many transactions can hold intents on one row. The site applies them in
+the serial order, each as soon as no undecided intent could precede it. If one delays a committed write, the site asks its
+home to abort it, after which it restarts:
+
+| The undecided intent is | It is preempted |
+|---|---|
+| Less critical | Two round trips to its home + 20 ms after its vote, or one round trip + 20 ms before the write's deadline if that is earlier |
+| Equally critical, and its deadline is over 20 ms later | At the later of those two times |
+| Any other | Never |
+
+A `CHECK` constraint or an `IF ... THEN RAISE` on such values is a **guard**: a linear inequality,
+possibly over rows at several sites. Home gives each site an equal **share** of the guard's constant.
+
+| At the site, over all outcomes of the undecided intents | Result |
+|---|---|
+| The share holds | The site promises it, and delays any later intent that could break the promise |
+| A guard on this site alone fails, and all earlier guards are on it and hold | The transaction aborts at once |
+| Otherwise | The site votes yes without a promise, and the guard is decided in validation. The first one that fails gives the error |
+
+While a vote waits for promises, [lower-ranked](../docs/transactions.md#locks) transactions get no promise on the rows that it writes. While it waits
+because a row could overflow or has too many intents, they wait for it. No stream of them can therefore starve it.
+
+A row keeps running sums of its intents. While those prove every share, a vote takes constant time. Near a
+bound it examines each intent, so the row then [admits fewer](../docs/transactions.md#limits).
+
+#### Speculative guards
+
+Home does not read a row for a linear condition of an `IF`, a `CASE` or an `ON UPDATE` rule. It predicts the branch, and sends the
+condition as a guard whose failure restarts the transaction. The site returns the row's values, and home's leader keeps 57,000 of them.
+
+| Case | Behavior |
+|---|---|
+| No value is known | The condition is predicted false, unless only its branch gives the transaction a write |
+| The prediction is wrong | One more round trip, or two for a condition over several shards. After six, the transaction reads and locks those rows |
+| A rule fires | Its arguments are guarded to equal the known values, or else read |
+| A write crosses a threshold | It waits for the row's earlier promises, and lower-ranked writes wait for it |
+| The predicted path fails, writes nothing or has over 256 such guards | It reads |
+
+#### Validation
+
+A transaction that read rows and writes, or that lacks a promise, takes one more round trip after the
+votes, unless it read only at home. Home announces the commit timestamp. Each site advances its clock to it, checks that the rows
+and key ranges that were read have not changed, and returns the interval of each guard share over
+only the intents that may come earlier. It sends a narrower interval as those are decided, until home
+can decide the guard. A changed row or sensor restarts the transaction. Each further MiB of keys that it read at one site takes another round trip.
+
+A transaction that takes locks but writes nothing validates at the timestamp of its last read, or at a new one after 0.9 s.
+A site keeps the keys that were deleted since its oldest lock was taken, up to 131,072 and 16 MiB, in an index that only validations read. Beyond that, or after its failover, it knows deletes
+only as about 4,096 key intervals, each within one table. A delete then counts as a change of any key range in its interval whose rows were read over a second
+earlier. For a leader that has loaded a checkpoint since the read, all of them count as changed.
+
+#### Fast sensors
+
+A writer whose sensors would probably report before its validation runs once more instead, under [timestamp locks](../docs/commit-protocol.md#timestamp-locks), and
+commits at that run's snapshot. This takes as many round trips as a validation, or one more if it read only at home.
+
+| Case | Behavior |
+|---|---|
+| It locks | The rows that it wrote, and those that it read in the same tables, in ranges of up to 256 rows or four for each write |
+| The new readings select other rows | One more round trip. It then also locks each written table at the shards where that has at most 256 rows |
+| Another transaction needs those rows | It waits, unless it is a more critical reader or a higher-ranked writer. A stream of those can starve the holder |
+| An interactive transaction | Cannot run again, so it must fit between two samples of its sensors |
+
+#### Locks
+
+Locks keep validation from failing; they are not needed for correctness, and live only in the
+leader's memory. A read takes one if it is `FOR UPDATE`, belongs to an interactive transaction, or
+belongs to a writer that restarts after a conflict. Transactions rank by criticality, then deadline,
+then id, and a parent outranks its children.
+
+| A request meets | It |
+|---|---|
+| The lock of a lower-ranked transaction | Takes it at once. The holder restarts, or aborts with `conflict` if it is interactive |
+| The lock of a higher-ranked transaction | Waits |
+| An undecided intent or promise that it must wait for | Waits, and asks the owner's home to abort it if it ranks lower. A read of a transaction without locks, and a validation in its first 50 ms, ask only if it is less critical |
+
+Transactions that hold no lock yet queue for a row, the most critical first. Among equals, the one with the least time that can still commit is next, up to eight of
+the row's own site for each of another. Once a row has a queue, a request preempts an equally critical holder only if that has twice as much time left, and 250 ms more.
+An overloaded row therefore commits at its capacity: once in four round trips for other sites. An error for a conflict, a changed reading or an awaited lock names the row or sensor.
+
+A statement of an interactive transaction returns rows, or an error that rows cause, only from one committed state. If it has read
+further rows, home first asks each other site that the transaction has read whether it still has the locks, which takes a round trip. A site
+that has had a failover validates the rows instead. A changed row or a lock that was taken away aborts the transaction with `conflict`.
+Only the commit validates readings.
+
+A parent whose votes or validation take over twice the expected time + 10 ms discards its [parallel children](../docs/rules.md), because it may be
+waiting for a transaction that waits for them. They start again after its commit.

@@ -70,3 +70,24 @@ The first version aborted a statement that was not compiled by its deadline. Sim
 a logged abort for a transaction whose client had seen it commit. A read-only commit leaves no record, so a
 second copy of the request runs again, and without its program nothing shows that it is read-only. It is
 now refused, which is not logged.
+
+## Background work as built
+
+A run that exceeds 65,536 steps, or whose key ranges have more than about 1,000 rows or 64 KiB, is repeated
+on a background thread, the most critical first. Only a more critical run starts beside a running one.
+Beyond 64 + 8 x criticality waiting runs, it is refused with `overload`. From there on,
+the home site's rows are fetched in rounds, like another site's. After four such rounds, the run reads single rows and
+small ranges itself, for which it pauses the leader's thread 0.25 ms at a time.
+
+Runs, compilations and the encoding of large results share eight threads, the most critical first. Work that is more
+critical than all that is running gets another thread.
+
+A site reads and validates large ranges, and takes many locks, in steps of at most that size, between which more critical work runs. Beyond
+64 + 8 x criticality such reads in progress, it refuses one with `overload`.
+
+A [paged scan](../docs/sql.md#large-tables) takes one background run for each round of pages. A site sends a page at the
+reader's criticality, and then keeps the snapshot until the deadline, for at most 10 s. The home frees each page's
+rows after use, and keeps its key range for validation.
+
+New SQL text is compiled in the background, by criticality and then deadline: two statements at a time,
+and up to two more that are more critical. It is refused with `overload` at once if those ahead of it, at most 512, would take over half of its time.

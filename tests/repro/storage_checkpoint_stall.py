@@ -1,4 +1,4 @@
-"""docs/replication.md "Work in one poll": a checkpoint is written in bounded steps.
+"""docs/replication.md#checkpoints-and-catch-up: a checkpoint is written in bounded steps.
 
 Trigger: a table of 6,000,000 small rows is dropped, and its rows are collected. Ordinary writes then cause
 checkpoints.
