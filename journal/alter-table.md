@@ -54,3 +54,20 @@ lacked the new version would then have stalled. It now asks for the version in w
 PostgreSQL fails a prepared `SELECT *` after `ADD COLUMN`. Silently keeping the old columns would hide the new one from a
 driver's statement cache for the life of its connection. The gateway instead gives the new columns to a client that
 describes the portal, and gives other clients the error that makes their drivers prepare again.
+
+## Special cases as built
+
+| After `ADD COLUMN` | |
+|---|---|
+| Publishers; `INSERT` and `COPY FROM` without a column list | May omit trailing added columns, which get their defaults |
+| `*` | Includes the column. `SELECT * INTO` a list of variables ignores added columns that have no variable. See also [prepared statements](../docs/gateway.md#prepared-statements). |
+| Procedures | Are compiled again. `ALTER TABLE` fails if one no longer compiles, as when a variable has the column's name. |
+| A transaction that started earlier, or at a site without the new version | Does not see the column. Its updates and upserts keep the column's value. |
+| [Updates that take no lock](../docs/sql.md#updates-that-take-no-lock) | An upsert must set the column too, or it reads the row. A guard on the column of a row that it does not update may read the row, until that is first updated. |
+| Change streams | An update or insert by the new version has all columns. Other changes gain them once the subscriber has fetched the new catalog, which it does not wait for. |
+| The limit on a row's size | Counts the defaults. `ALTER TABLE` reads no rows, so it can take one past the limit. That row must be shortened before it can be updated otherwise. |
+
+A new `valid_for` applies to the stored readings too, unless they are [released](../docs/rules.md#readings), from the moment that a site adopts the catalog version. A shorter
+one also binds that site's running transactions, unless their commit has begun; but a firing keeps the deadline that
+it has from its sample. `ALTER TABLE` waits up to 5 s for all sites,
+and then names the others in a warning. The old limit applies only while neither a transaction's home nor the reading's site has the version.

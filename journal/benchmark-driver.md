@@ -129,3 +129,134 @@ client library, so a host that withholds CPUs can void the run.
 One thread sends all signals from a queue of transitions. A thread for each process would add 36 wake-ups that compete with
 the generator. A late freeze keeps its length, so lateness does not shorten it. At a tenth of the storm's rate on a busy
 machine, processes were frozen for 21.3% of the time against a scheduled 20.9%, and lengths were within 0.2 ms at p99.
+
+## The schema, the faults and the smaller benchmarks in detail
+
+### The SQL
+
+| Object | Purpose |
+|---|---|
+| `feed_N`, `rule_N` | The reading table and the rule of sensor group N. The rule derives criticality from the value: 15 for the top class, one less for each class below. |
+| `check_rule` | The firing check. It reads one row of `rule_plan`, and its readings in one round. If every value is 300 or more, it reads one range of `action_plan` and triggers those actions. |
+| `set_N`, `add_N`, `move_N` | `blind_set`, `guarded_update` and `transfer` on N keys of `item`. They read nothing. The `_parent` variants also read `child_plan`. |
+| `check_N` | The read-only check of N sensors, at criticality 1. |
+| `probe_keys` | The lock probe. Like background work, it runs at criticality 0. |
+
+A rule's action cannot read a table, so each reading carries two constants of its sensor: the largest
+deadline quantile of the sensor's actions, and the number of classes by which their descendants escalate.
+A reading has at least 26 bytes.
+
+A check or action runs at the criticality of its most critical descendant, so shedding its own class does
+not lose that descendant. It is still scored in its own class.
+
+### Faults
+
+| Kind | Mechanism |
+|---|---|
+| `pause`, `slow_cpu` | `SIGSTOP` and `SIGCONT`. |
+| `stalls` | The same signals, timed from the seed by one thread, which has real-time priority if the user may set it. A run is void if the frozen share is more than a tenth off its schedule, or if 1% of the freezes are more than 1 ms off. |
+| `kill` | `SIGKILL`, then a restart on the same directory. |
+| `power_loss` | `SIGSTOP`, so that peers get no reset; at the end `SIGKILL` and a restart. A node holds unsynced writes in its own memory, so they are lost. No write is torn. |
+| `destroy` | As `power_loss`, but the nodes restart on empty directories, and the site is [recovered](../docs/site-recovery.md#measurements). The checker skips the sum of the balances, and accepts missing records and unresolved outcomes of that site's transactions from 2 s before the fault until the recovery ends. |
+| `partition`, `degrade_link`, `clock_step`, `slow_disk` | The emulation control file that the nodes and clients share. |
+| `feed_stall` | The generator delays the readings. |
+
+A target is resolved 10 ms before `at_ms`. Only leaders coordinate, so `coordinator` is the leader.
+
+While a fault lasts, keys that the affected transactions write are probed from 20 ms after their
+deadlines, at every running site, unless [violation 7](../docs/formats/history.md#violation-7) permits other work to hold them.
+A probe that cannot commit within 250 ms is a violation. During a fault, and until 100 ms after the last locks are due, `firmdb_locks` is
+also queried at every running site every 50 ms, and the checker judges each holder. Under a storm, each query takes about 1 ms of the leader's thread. Every key
+must be writable 2 s after the last deadline, or after the last fault if that ends later.
+
+### CPU time for each action
+
+```sh
+build/bin/firmdb-bench cost bench/workloads/demo-large.toml --rates 10000,80000
+```
+
+`cost` replaces the workload's phases and faults by two levels of even load, with the class weights of its
+busiest phase. It warms up for 1.5 s, measures the low level, waits 1 s at the high level and measures that.
+The difference in CPU time, over the difference in committed actions, is the cost of one more action with
+its share of a firing check. Readings, read-only checks and idle work cancel out.
+
+| Column | Meaning |
+|---|---|
+| `committed/s` | Actions, children included, whose commit arrived during the level |
+| `on_time`, `checks` | The on-time share of eligible actions, and of read-only checks |
+| `leaders`, `followers`, `total` | User and kernel time of all threads, by the role that each node reports every 500 ms |
+| `kernel` | The part of `total` that the kernel's tick sampling attributes to system time |
+| `generator` | The benchmark's own process |
+| `busiest_node` | The most cores that one node used |
+| `steal` | Cores that the hypervisor withheld from the machine |
+
+The result is meaningful only if both levels are nearly all on time: a server that sheds checks at the high
+level seems cheaper than it is. The history is checked, but `[pass]` is not applied. The exit code is 1 for
+a violation, a void run, or a high level that commits no more than the low one.
+
+`--level-seconds N` sets the measured time of each level (default 3). `--set`, `--variant`, `--seed`, `--report`,
+`--server` and the other options for a local cluster work as in `run`. To compare two builds, alternate runs
+with `--server`.
+
+### Increments
+
+```sh
+build/bin/firmdb-bench increments --data-directory /dev/shm
+```
+
+Starts 3 sites of 3 replicas on 9 cores, with no added delay. Each transaction of its clients increments one of 3,333 rows (Zipf 0.6) on every site.
+For each of `--rates`, it offers Poisson arrivals for 2 s, without and then with `RETURNING`, and prints the commits that were answered in full by their
+deadlines, their latency, and the servers' CPU time for each. It replays all commits in the serial order, and exits with 1 if an answer, a returned value or a row is wrong.
+
+### Shedding by live sensors
+
+```sh
+build/bin/firmdb-bench shed --sensor-hz 60
+```
+
+Starts 3 sites of 3 replicas, with round trips of 7.2 to 15 ms. A rule fires 1,000 times in 100 s, reads 60 unsynchronized feeder loads, and opens the
+cheapest breakers that cover the excess. Each site runs an equally critical check of all breakers and loads at 60 Hz. The command replays
+all commits, and exits with 1 for a wrong result or reading, or unless 99.9% of the firings commit with a p99 under 100 ms.
+
+| Options, one run each at 3e78a13b on 32 vCPUs | Committed | p50, p99 |
+|---|---|---|
+| None | 1,000 | 62, 67 ms |
+| `--sensor-hz 1` | 1,000 | 61, 67 ms |
+| `--blind-writes`: the procedure does not read the breakers | 1,000 | 63, 85 ms |
+
+### In simulated time
+
+```sh
+build/bin/firmdb-simbench bench/workloads/demo-medium.toml
+bench/simulation/measure_cost.py bench/workloads/demo-large.toml
+```
+
+`firmdb-simbench` runs the same generator, checker and report on the [simulator](../docs/simulator.md), in one thread. The seed determines its
+result. It injects the workload's faults, and counts leader changes, relays and recoveries. A unit of a node's work takes `--work-cost-us`.
+`--imitate-servers` adds the real connections between sites, with their bandwidth and linger, and the pacing and syncs of a local cluster.
+
+`measure_cost.py` runs it at a base level of even load, and with more readings, more checks and more actions. For each added one, it prints the CPU
+time, allocations, messages and log bytes of leaders and followers, by directory of `src/`. Library code counts for its caller. The simulator,
+the clients, the transport and the log files are excluded. It fails if a history has a violation, or a class is under 97% on time.
+
+| Option | Effect |
+|---|---|
+| `--kinds action` | Adds only that kind of work. |
+| `--instructions` | Counts instructions with callgrind, which is repeatable but slow. Needs `valgrind` at build time. |
+| `--by file`, `--by function` | Finer rows. |
+
+### Variants
+
+`--variant` changes the application, to show whether a result holds for other kinds. It applies after
+`--set`, in `run`, `cost` and `schema`. The history is checked as usual.
+
+| Name | Change |
+|---|---|
+| `read-plan` | Each action first reads its amount and keys from `key_plan` at its origin. |
+| `text-keys` | Keys are 25 bytes of text, and an action receives each key's site as another argument. |
+| `update-rule` | `item` has an `ON UPDATE` rule that compares `OLD` with `NEW` and never fires. |
+| `threshold-rule` | An `ON UPDATE` rule triggers `raise_alarm`, with the old and new value, when `used` reaches half of `limit`. Keys are drawn by their writes, and start so far below that value that 0.1% of all writes cross it. |
+| `select-case` | Every action is a `guarded_update` that selects `used` and sets it by a `CASE`: from the same threshold on, it adds twice its amount. |
+| `wide-shed` | Every 250 ms of the peak, a client runs `UPDATE item SET shed = $1 WHERE stage <= 2`, on half of all keys, at criticality 15. Each must be atomic, and 99% must deliver their last change within 150 ms. |
+| `16-criticalities` | The classes are split evenly into 14, whose parts keep their deadlines and thresholds and share their weight. With checks and background work, every criticality is in use. |
+| `fanout-1` | Each rule has one direct action. The action rate is unchanged, so there are more firing checks and more busy sensors. |

@@ -70,3 +70,21 @@ The last 64 outcomes of a busy site can still omit a rare miss, so the panel als
 
 Patching the existing nodes keeps the focus, but a selection would then cover text that changes under it.
 A panel with a selection therefore pauses and says so. The header's health never pauses.
+
+## The counts as built
+
+A **miss** is a refusal or an abort, except those that the application chose: `not_needed`, `held_off`, `canceled`, `shadow`, `rolled_back` and
+`raised_exception`. The on-time share is committed actions over committed and missed ones:
+
+| Transaction | Counts as |
+|---|---|
+| A rule's firing that commits and triggers children: a check | Nothing; its children count |
+| A rule's firing that misses | As many misses as the committed firings of its class had actions, on average. A firing without children is one action |
+| Any other, including a check that triggers nothing | One action |
+
+The misses of a failed check are an estimate, because its actions never existed. If no firing of its class has committed
+in the last 240 polls, it is one miss. Give routine work its own criticality, or its commits dilute the share.
+
+The figures are the nodes' own counts. They omit readings and requests that never reached a leader, transactions
+that ended with their node, the descendants of a missed action, and an answer's delay on its way to the client.
+`firmdb-bench` counts all of these, so its share can be lower, most of all during a failover.

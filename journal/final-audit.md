@@ -41,3 +41,23 @@ After 584b0059, the engine changed only for retried children (b20a8ed8 and 1b50e
 - `scan_table` might return rows of different lengths during `ADD COLUMN`.
 
 `tests/repro/checkers/storage_chaos.py` reports the documented repeat of a `once` rule after a restart as two outcomes.
+
+## Observations that were not traced
+
+| Observation | Since then |
+|---|---|
+| Five benchmark violations whose kind was not recorded | [18 runs of that command](bugs/untraced-violations-and-hang.md) had no violation, except one with a leader change on a contended host. That suggests late answers, but does not exclude a safety violation. |
+| By the code, over 65,536 commits that a lost site never acknowledged stop their home's garbage collection | [Not reproduced](bugs/history_commits_stall_watermark.md): in two attempts, fewer transactions could wait for their commit. |
+| Two gateway clients hung during an audit | Not reproduced. The audit now times out each statement and prints the gateway's stacks. |
+| Late locks during a step of a site's clocks with `nearest_sites`, in the audit above | Not traced. A script with a backward step of 50 ms passed in simulated time. |
+| 21 late answers and a late lock after one leader's kill in `leader_faults` | [Not reproduced](bugs/remaining-time-limit-misses.md#benchmarks) on real processes. A failover with busy CPUs misses in simulated time, and may be the cause. |
+
+## Misses of the storm audits
+
+- **P2 under the storm.** In these runs each late or unknown answer fell within a fault, and `get_outcome` resolved every unknown outcome. The 16 late locks were seen at other sites
+  during a step of one site's clocks. Earlier runs also had findings at elections of a site without a fault. No cause is proven.
+- **One machine does not sustain the audit's storm with five replicas.** The 60 nodes elected about 120 leaders in each run, and committed a quarter of the actions or fewer.
+  Without the audit's faults and clients, one run of that storm with `same_site` at 4b1b08d met all its goals, with no leader change.
+  With `nearest_sites`, a cross-site write also failed 1 s after a site's clocks were corrected.
+- **Restarts are slow under the storm.** With five replicas, all nodes were ready up to 17 s after the start of `kill_minority`, and up to 25 s after that of `kill_cluster`.
+- **Scripted misses.** `make test-known-issues` shows most of the broken [timing assumptions](../docs/promises.md#timing-assumptions) in simulated time.

@@ -45,3 +45,33 @@ migration must give that checkpoint's rows, stream bytes, votes, firings and epi
 That compares the two engines without keeping the old one.
 
 Python's `time.sleep` fails under libfaketime 0.9.10, so the archive's writer waits with `select`.
+
+## Backups as built
+
+| It fails if | Remedy |
+|---|---|
+| A site does not answer, or has started on [empty disks](../docs/operations.md#a-site-on-empty-disks) | Repair the site, or [skip it](../docs/operations.md#backing-up-without-a-lost-site). |
+| A site knows more sites than the command's cluster file | Use the current file. |
+| The sites' catalog versions differ, or arming keeps changing, during 50 attempts at least 100 ms apart | Repair the links of the site that it names, and repeat it. |
+| A table is dropped before it is copied | Repeat it. |
+| Five snapshots in a row become unreadable. The backup starts again with a new one if a table is replaced, or if a replica that restarted during the backup becomes a leader | Repeat it after the restarts. |
+| The cluster has never had a definition, and the existing file has some | The cluster may have lost its disks. Otherwise name a new file. |
+
+A restore verifies every checksum before it changes anything. It refuses a cluster that has ever had a
+definition, or has fewer sites than the backup. The replica count and placement may differ. It creates the
+tables, inserts the rows, and then creates the procedures, rules and roles, so no restored row fires a
+rule. Timer rules start last. It is not atomic: connect no client until it ends, and after a failure start
+with new data directories.
+
+| Restored | How |
+|---|---|
+| Definitions | With their text unchanged. As in an upgrade, they compile as stored definitions. |
+| Rows | At criticality 15, so they may fill the [row memory](../docs/overload.md#memory). A site that was at its limit can need a higher one. Types and `NOT NULL` are enforced. |
+| A row that an `INSERT` would reject | It is restored, and a warning names it (the first 100 of each table). A `CHECK` can have another result than in an earlier release, which also accepted text with NUL or invalid UTF-8. The defaults of added columns can take a row past its size limit. |
+| A hold-off | With its `ends_at`, moved by any step of the old cluster's clocks. Its `started_at` is the time of the restore. |
+| A timer rule | It counts as having fired in the period of the backup. |
+| An [episode](../docs/rules.md#episodes-and-repeat) of a rule on samples | With its keys, so a condition that has lasted since before the backup causes no second action. It ends unless its sensor reports within 60 s of the restore. A result that was unknown counts as a write. Backups of versions 1 and 2 have no episodes. |
+| A disarmed rule | Disarmed by `admin` at the time of the restore. Backups of format version 1 have it as disabled: use `ENABLE RULE`. |
+
+The rows go through `INSERT ... ON CONFLICT ON CONSTRAINT firmdb_restore DO NOTHING`, which skips `CHECK` constraints, the row size limit
+and the validation of text parameters. It is for administrators only.

@@ -75,3 +75,58 @@ committed entry.
 | First leader of a run | Asks each neighbor for its echo. Until all have answered or 500 ms has passed, it serves nothing, and no peer adopts its point. With a majority of [unverified files](../docs/replication.md#file-status) it waits without a limit, and then renumbers its streams. |
 
 A deposed leader can lack an echo too. That point was committed in a later term before the record existed, so the record never commits.
+
+## Empty disks and copies as built
+
+### A site on empty disks
+
+A site whose replicas all start with empty directories is a new **incarnation**. A site logs the incarnation of each site that it
+hears, directly or through a relay, of each home whose transactions it witnesses, and of site 0, which heartbeats spread. Two sites
+that disagree on one exchange no messages, and `firmdb status` warns that the other "is ignored". A site that has lost all its
+data has also lost votes and decisions that other sites depend on, so it rejoins only by a [recovery](../docs/operations.md#recovering-a-lost-site).
+It [refuses clients](../docs/site-recovery.md#steps) until then. So can a new cluster's site that an old one has contacted: erase the old one, or stop it and restart the new one.
+
+Each data directory stores its site's incarnation. A replica on a directory of another one, such as an erased cluster's, stays
+`recovering` with a warning, and its peers treat it as an empty disk. Start it with its current directory or an empty one. The same holds
+for a directory whose history a [start from copies](../docs/operations.md#a-site-on-older-copies) has separated from its peers', or that has missed its site's upgrade to data format 4. Clusters of data format 2 share
+one incarnation, so never mix their directories.
+
+A directory that has served after a start from copies, or after that upgrade, keeps two from before that start `recovering`, because either side may have the later
+commits. Move the outdated ones aside.
+
+If one replica remains from an erased cluster and all its peers are empty, they copy its data, as after a disk replacement. No
+new neighbor [confirms](../docs/operations.md#a-site-on-older-copies) those files, so the site serves nothing, unless every site has such a replica. Stop all its replicas and erase them.
+
+### A site on older copies
+
+If all replicas of a site, or its only one, start from older copies of their files, each site that has
+[seen a lost entry](../docs/commit-protocol.md#rollback-detection) drops its messages and continues without it. The same holds if a majority
+of its replicas lose their files. So a restarted site asks its neighbors before it serves. The first
+answer or heartbeat from such a site stops it: its nodes have the role `rolled_back`, and `firmdb status` and their logs say why.
+Clients find no leader there. Until it has heard a neighbor after the loss, a running client that has seen a lost entry stops it too, if its role can write.
+Start its nodes once with `--clear-rollback` if those files are the ones that you want. The option ends when the site serves.
+First move aside the directory of a replica that was down when the site stopped.
+
+| Most replicas start on | The site waits for its neighbors | Its streams |
+|---|---|---|
+| Their own directories, also if renamed | Up to 500 ms, because it must run in isolation too | Keep their numbers |
+| Empty, damaged or [copied](../docs/formats/log.md) directories | Until all have answered. `firmdb status` names the others. | Get new origins. Cursors keep their records, and a stored sequence number fails with `invalid_request`. |
+
+If a neighbor is lost for good, start the waiting site's nodes once with `firmdb node --node ID --accept-unverified-files`.
+
+Start a `rolled_back` or waiting site from its current files if they still exist. A replica on them stays `recovering` until most are back.
+Otherwise [recover it](../docs/operations.md#recovering-a-lost-site) from a copy, or start every site from copies that were taken while the whole cluster was stopped.
+Cursors and [running clients](../docs/cpp-client.md#erased-and-restored-sites) continue from those.
+
+If the older copies served, because no site that knew better answered in time, other sites may have worked with them. Each of those
+stops the current files as `rolled_back` too. Stop every site that a warning names for good, since its data can depend on the copies.
+Then start the nodes of the rolled-back site once with `firmdb node --node ID --clear-rollback`, and move to a new cluster with a backup.
+
+**Stop every node before you erase a cluster's directories or replace them by copies.** These cases are not detected:
+
+| Case | Result |
+|---|---|
+| No other site has received a message that was sent after the copy, or each that has was restarted before its next log write | The site continues from the copy. Only commits that involved no other site are lost. A leader reports them to its neighbors within 20 ms. |
+| The copy looks like the original: a snapshot of a disk or file system, a directory that its replica was moved away from, a file system without birth times, a copy from before the upgrade to data format 4 without its modification times (use `cp -a`), or a running node's files that are written back in place before its next start | It counts as the site's own directory. So an isolated site serves it until it hears a neighbor or such a client, because it cannot tell that from a power loss. Streams reuse the lost numbers, and one replica on a later directory can overwrite the others. Run `echo unverified > STATUS` in each restored directory to mark it as a copy. |
+| All machines of a site are restored with their memory, and their clocks are not set at once | The site starts a new run only when its clocks jump. Until then, a lost entry is detected only if a heartbeat arrives before the log has regained its length. |
+| A new site hears a remaining one that never knew its predecessor, before it has learned the new incarnation of site 0 | It joins the old cluster, and the new one ignores both. A new certificate authority prevents that. |

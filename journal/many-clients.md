@@ -82,3 +82,22 @@ Real processes on a machine with a load average of 22 to 76, so CPU times are hi
 | It restarts as a follower, and all clients reconnect within 9 s | 4,857 of 4,857 | 48,620, all |
 
 An idle client still costs one Hello every 6 s, and nearly all of that is waking a cold thread. Fewer would need a longer idle timeout.
+
+## Ranks and Hello intervals as built
+
+A client's **rank** is that of the most critical work that it has started at the site: nothing, then readings, then transactions by
+criticality. A stream ranks as criticality 14. A new leader announces itself by rank, to 80 clients a millisecond. A client also sends each
+replica a Hello, which finds the leader and samples its clock and catalog version:
+
+| The client | Sends a Hello |
+|---|---|
+| Has an open transaction or a stream, or at most 25 clients have its rank or a higher one | Every 50 ms, and sooner without a leader |
+| Otherwise | Every 2 ms times the number of those clients, at most 7 s |
+| And has a request that waits for 50 ms | Also within another 50 ms, and then at doubling intervals of up to 1 s |
+
+In the last two cases:
+
+- A transaction waits one round trip for the leader's Hello reply, unless the leader has replied in the last 75 ms. It is thus refused, not unknown, at a dead site.
+- A publisher needs up to 0.5 s to notice an [unreachable site](../docs/cpp-client.md#unreachable-sites), and up to 2 s to use a follower after a cut from the leader.
+- 5,000 clients need about 10 s to reconnect to a restarted replica. If it leads sooner, the site can miss deadlines for longer than that, so in a
+  rolling restart, wait until its `firmdb_transport_clients` equals the others'.

@@ -169,7 +169,7 @@ user-space tunnels on the same CPUs, with a 60,000-byte MTU and 0.01% loss. Proc
 a factor of 2, and a machine or its tunnel sometimes stalls for 10 to 40 ms. Before each run, `chronyd`
 reported every clock within 1.2 ms, except for 1.8 ms before the power loss of all nodes.
 
-A site's three replicas and its [generator](../docs/benchmark.md#a-running-cluster-and-several-machines) share one
+A site's three replicas and its [generator](../docs/benchmark.md#a-running-cluster) share one
 machine, and the generator keeps off CPU 0. Data is on the virtual root disk, or on ext4 on a loop device
 where a fault is injected. Unless stated, the build is the default one of commit ea70cd6 with Clang 19, and
 tunables have their defaults. `storm.toml` and `growth.toml` are Larkspur Grid's reference workloads, which
@@ -234,7 +234,7 @@ The failed runs had 6 to 10 top-class misses, which the
 - **The replacement** kills node 5.0 and starts it 1 s later on another machine with an empty disk.
 - **A backup** last ran at **commit 1b00579**, in a storm that a contended machine made void. Its 244,636 rows
   took 1.1 s at the peak, and the restore into an empty cluster 7.8 s.
-  [`check-restore`](../docs/benchmark.md#checking-a-backup) found no difference from the history replayed up to
+  [`check-restore`](../docs/benchmark.md#other-benchmarks) found no difference from the history replayed up to
   its timestamp, which covers 708,130 of 1,830,807 row changes.
 
 ### Growth to 96 sites

@@ -319,3 +319,34 @@ measured again after the runs, during which the top class's median varied betwee
 - **At 24 sites, the minor class rose** from 95.8 to 99.9%, and the checks from 97.3 to 99.8%, while the top
   class's p99 rose from 40.9 to 44.0 ms. At 1b00579, a leader with its own CPU counted brief waits as CPU contention
   and lowered its limit on open transactions. One run on other machines does not confirm that this was the cause.
+
+## Faults and clocks on several hosts
+
+### Faults
+
+Every host runs the whole fault schedule by its own clock, with the [usual mechanisms](../docs/benchmark.md#faults).
+`partition`, `degrade_link`, `clock_step` and `slow_disk` are refused without `--emulate-network`.
+
+If a site's replicas are on several hosts, a `leader` fault hits the one that reports leading 10 ms before `at_ms`. The
+report lists the nodes that were hit. During an election that may be none or two, which makes the run void. A `follower`
+fault starts up to 1 s late if a lower-numbered replica on another host is down.
+
+A receiver emulates its links. So if a location has several hosts, each has its own `bandwidth_mbps` and its own loss bursts.
+
+### The limit
+
+From 2 s before the warm-up, each site's first host measures the steps of a commit every 10 ms, with bare datagrams: the slowest of three neighbors, the first of the two nearest
+sites, and a durable 4 KiB write on a majority of its replicas' hosts. Emulated round trips are added without their jitter and loss. A **bare commit** is an action's ingest delay,
+then votes, a log write, a witness and a log write, each as measured at that moment. The report prints their latency and share on time beside FirmDB's.
+
+### Clocks
+
+Before and after the run, each host measures its clock against node 0.0's, outside the emulated network, and keeps the
+fastest of 16 round trips. The report gives the largest difference between hosts: an estimate, which assumes symmetric
+delays, and bounds, which do not.
+
+The history checks allow for that estimate, up to twice `max_clock_error_ms`. The scores do not. The run is void if the lower
+bound exceeds that tolerance. The real offsets take the place of the workload's `clock_skew_ms`, which is not added.
+
+Queueing at node 0.0 inflates the estimate, which loosens the checks. With many hosts, pass the offset that your time
+service reports as `--clock-tolerance-ms`.

@@ -42,3 +42,35 @@ of these differences. Only one lock timeout was recorded.
 - One run filled all 400 slots for prepared transactions. There are now 1,000, and the driver retries.
 - On uniform keys every run from 5,430/s up had under 8% on time. The likely cause is that actions
   hold locks at one site while they queue at another. A limit on each origin's open actions is untried.
+
+## The search and the driver in detail
+
+The search doubles or halves the rate and then bisects to within 6%. A rate passes if one of two runs
+passes. The search ends at 450,000 actions/s, near which no sensor is idle. Two thirds of the events start
+at three sites; above about 185,000 actions/s those sites have no idle sensor, so the load evens out.
+A void FirmDB run is repeated once and then counts as a failure. So does a run with an answer after
+deadline + 20 ms. A safety violation ends the comparison.
+
+### The PostgreSQL side
+
+Each site has a primary and two standbys, with `synchronous_standby_names = 'ANY 1 (*)'`. The servers
+run as the calling user, or as `nobody` under root, listen on 127.0.0.1 with a random password, and are
+deleted afterwards. [`postgresql.conf`](../bench/postgres/postgresql.conf) has their settings.
+
+`firmdb-postgres-driver` has one asynchronous libpq event loop for each site. An action costs one
+wide-area round trip before its answer:
+
+1. The origin sends each participant one message that begins, updates and prepares.
+2. With all votes, it evaluates a transfer's guard and commits at the origin. That replicated commit is
+   the decision, and the time of the answer.
+3. The other participants commit, without waiting for their standbys.
+
+A lock timeout rolls back every site, and the action is retried while a round trip fits before its
+deadline. Queries wait for a connection in order of criticality, then deadline. Commits and rollbacks
+have their own connections.
+
+| Driver option, after `--` | Default | Meaning |
+|---|---|---|
+| `--pool-size` | 96 | Connections of a site that prepare; at most 120 |
+| `--lock-timeout-ms` | 30 | Mean of each attempt's random `lock_timeout` |
+| `--stagger-ratio` | 1 | Delays the prepares of nearer sites, so that they hold locks for less time. At 1, all votes arrive together |

@@ -97,3 +97,38 @@ Without the audit, `storm.toml` with five replicas passed at 4b1b08d: seed 12, n
 
 I kept no logs of the last two runs. For their late locks, I guessed that home, the only decider with `nearest_sites`, was 50 ms behind. A `FaultSweepTest` script with
 that step passed, so the guess is unconfirmed.
+
+## The audit's faults and blind spots
+
+| Fault | Does |
+|---|---|
+| `pause_minority`, `kill_minority`, `wipe_minority` | SIGSTOP, SIGKILL or an empty disk for the leader, and with 5 replicas one follower |
+| `restore_old_disk` | Commits on a bare majority, restores one of its disks from an older copy, and pauses the rest of it |
+| `pause_site`, `kill_site`, `kill_cluster` | SIGSTOP or SIGKILL for every node at one location, or SIGKILL for all |
+| `partition_site`, `partition_one_way`, `cut_links` | Cuts all links of one location, or one or two of them, in both directions or one |
+| `lose_packets` | Drops 10% of the packets on one location's links for 1.5 s |
+| `step_clock`, `step_clock_and_restart`, `step_site_clocks` | Steps the clock of the leader, a starting node or all of a site's replicas by 50 ms to 8 hours either way, and corrects it |
+| `overload_site` | Calls one CPU-bound procedure from 336 threads at three criticalities, and a long program from 24. The deadline is 100 ms, or 200 ms with `nearest_sites` |
+
+Run it on an idle machine: every timing finding fails the run, and `--safety-only` skips those checks. Probes measure the stalls of
+each CPU and of the disk. A finding is printed with the stalls that overlap it, which excuse nothing. A run also fails if its load was too weak:
+
+| Finding | Unless |
+|---|---|
+| `audit.weak_storm` | Three quarters of the storm's seconds outside `kill_cluster` each have over 60% of the readings and committed actions of the best second and of `--storm-rates`, and commit over 60% of their checks. |
+| `audit.unchecked_shedding` | Under `overload_site`, the committed share of the highest criticality exceeds that of the lowest by over 0.1. |
+
+| The audit does not show | Because |
+|---|---|
+| Torn writes or lost page cache | SIGKILL loses only the process's memory. |
+| Reads at a deposed leader | Its partitions never separate the replicas of a `same_site` shard. |
+| Backups, or transactions that read over 1,000 rows | Its clients make none. |
+| That fired transactions have their outcomes in time | It times only its clients' calls and the locks. |
+| Expiry between the commit request and the decision | A client knows only that the decision follows its request. |
+| Correctness of the `--storm` workload | It is only load, and is killed without a verdict. |
+| `outcome_unknown` and late locks at a site that is isolated, loses 10% of its packets or has stepped clocks, and for 0.5 s after the repair | That site may reach no quorum in time. |
+| That a reported restart was one of the site's majority, with `--safety-only` | A starved replica can miss a clock step, or be elected just after its own restart. The check then needs one of those faults. |
+| Sample order, in a short run | A server without it failed once in 13 `lose_packets` faults. |
+| A firing for a burst that the site reported as ignored during a forward step of its clocks | Those samples had expired by its time. |
+| Completeness of a stream after a reported gap | The summary counts the missed records. |
+| Protection schemes, expiry rules, the event log or cursors across an upgrade | `--upgrade-to` omits them, because the older build may lack them. |

@@ -365,3 +365,107 @@ against three of 100,008 at 63e7313, of which 71093090 is untraced.
 | `partitions` 74004241 | W1 is isolated, and each message between H and W2 takes over 10 ms through a relay |
 | `partitions` 74003484, 74004375 | Three or more cuts around the deciders. Not traced to the end |
 | 73008639, 73029999, 73037044, 73085797 | Several faults each. Not traced |
+
+## The variants and checks in detail
+
+### What a seed draws
+
+| Part | Range |
+|---|---|
+| Topology | 1 to 7 sites of 1 to 4 shards, and which tables are split; 1, 3 or 5 replicas; `same_site` or `nearest_sites` |
+| Network | Round trips of 1 to 26 ms; jitter, loss, reordering, and duplicates up to 400 ms late |
+| Options | Intents on or off; checkpoints from every 500 bytes; stream retention from 4 KB; clock offsets |
+| Transactions | A subset of the operations in `sim/model/`: blind writes, `CHECK` and cross-site guards near their bounds, exact reads, inserts, deletes, range scans, reads of readings, the four couplings, contingencies, remote and cyclic cascades. Some run as interactive transactions, which may roll back or be abandoned. |
+| Other load | Sensors with alarms, silences, late and duplicate samples; rules with each repeat policy, and on expiry, a timer and durable rows; online DDL; a paused subscriber; overload bursts |
+| Node faults | Pause, periodic pause, kill, power loss, failed or slow disk, slow CPU, one-way and full partitions, session reset, handover, clock steps of 50 ms. On a minority only: empty disk, old disk, clock steps of 8 hours. |
+| Site faults | Pause, independent stalls of every node, power loss, slow disks, one-way and full partitions, up to three cut links, a lossy or slow link. On a site or the whole cluster: power loss, and clock steps of 50 ms, 1 s or 8 hours, at once or within 10 ms. |
+
+Most faults strike a leader within 3 ms after it sends a site message of a randomly chosen type.
+Most node faults strike its whole machine: the same replica of each of the site's shards.
+
+The network is modelled per message, without bandwidth or egress priorities. Only a link with a rate limit, as in
+`tests/engine/narrow_link_test.cpp`, runs the real send queue and connection. The disk models the
+`LogStore` contract, not files. The transport and the file formats have their own tests. CPU time is
+1 µs for each unit of `Shard::get_work_count()`. A slow CPU adds up to 400 µs for each unit, which the
+node sees as stolen time and not as its own work, so a leader hands over.
+
+#### Variants
+
+| Variant | Change to the seed's scenario |
+|---|---|
+| `standard` | None |
+| `dense_faults` | 3 or 5 replicas, and a node fault or site pause about every 50 ms. No random loss, clock steps or session resets, which suspend P2's time limits. |
+| `full_blocks` | About every 60 ms, a client also submits up to 8, 24 or 80 random calls at once. They have one criticality and their own deadlines, so they share blocks. |
+| `contended_guards` | At least 3 sites with 3 or 5 replicas. Only guarded writes, on 3 rows a site, also in batches of up to 8. A handover, kill, site pause or degraded link about every 30 ms, so new leaders inherit promises. |
+| `speculative_guards` | `ON UPDATE` rules, `IF` and `CASE` on values that keep crossing their thresholds, also over two sites and missing rows. Half of the seeds have the faults of `contended_guards`. |
+| `wide_sheds` | Range updates and deletes on up to 1,100 rows a site, among writes of other columns, inserts and deletes. Half of the seeds have frequent failovers. |
+| `live_sensors` | Sensors report every 5 to 25 ms, and select the branches and the written rows of calls and children. Half of the seeds have frequent failovers. |
+| `protection_schemes` | Four more sensors a site, whose rules have a pickup delay, hysteresis, `OLD`, and one hold-off for all sites. A shadow rule with a hold-off watches the other sensors. |
+| `signals` | 2 s and few transactions. Two sensors a site have rules with windows and a setting, whose values, episodes and reports must equal a model's. Delayed steps must run once and at their time, unless a short disarming cancels them. |
+| `retries` | Three more sensors a site, whose checks trigger 3 to 6 children with explicit and default keys, other homes, contingencies and descendants. About a quarter fail, and the keys change between samples. One check only reads, one logs and one debits. |
+| `history` | As `sensor_retirement`, with late, lost and NaN frames. Each query of their history must have every stored sample, or fail for a reason. |
+| `sensor_retirement` | Up to 3 sites, 5 s and few transactions. Sensors fall silent for seconds, return and are deleted, while queries check that none vanishes or fires otherwise. |
+| `upgrade` | Nodes change between this version and the [next](../docs/formats/versions.md), also during and after the finalization. |
+| `catalog_moves` | DDL races with moves of the catalog. Every site must end with the scripts that were confirmed, and DDL must return within 1 s of losing a center. |
+| `site_recovery` | Sites lose their disks or keep running behind a partition, and are [recovered](../docs/site-recovery.md) from any source by interrupted and competing commands. Its own workload and checker compare every row with the answers and the report. |
+| `membership` | About every 100 ms, a shard changes its voters among six nodes, which return on old or empty disks. It counts as available with one faulty node. |
+| `partitions` | At least 4 sites, always with remote children, and no random loss. The only faults are partitions and cut links. |
+| `one_fault`, `two_faults` | At least 3 sites, 200 ms of frequent transactions with timeouts from 10 ms, and no random loss. One fault, or two about 20 ms apart. |
+
+All checks apply in every variant.
+
+### Checks
+
+After the load, the simulator repairs every fault, waits for the work to end, resolves unknown
+outcomes, and checks what the clients saw.
+
+| Prefix | Checks |
+|---|---|
+| `P1` | The answer, the outcome stream and `get_outcome` agree. A commit changed all of its rows, nothing else changed any, and the final rows equal the model's. |
+| `P2` | Answers, outcome records and lock releases come by the deadline + 20 ms. No commit is decided after its deadline. Unknown outcomes resolve after repair. |
+| `P3` | A replay in the order (timestamp, writers before readers, id) on a separate C++ model reproduces every result, change and guard failure. A client's transaction follows its earlier commits, and those of others within the [bound on real-time order](../docs/transactions.md#isolation). Each reading used was the current version, and fresh. Every transaction follows the initial load; if a majority of some shard's clocks steps in the next 100 ms, a transaction or its child may precede the load of a site other than its home. |
+| `P4` | Exactly the model's children have outcomes. They commit only after their parents, a contingency only instead of its action, and rules fire on each edge and as their repeat policy, pickup delay and reset condition state. A sample fires a rule again only if a restart has aborted its previous firing or a descendant. No two firings write within a hold-off, except by the size of a forward step while its whole site was down, and none writes in shadow mode. |
+| `retry` | Each of the [five rules](../docs/rules.md#retries), from the samples and outcomes alone. A failed key starts again, and every report is true. |
+| `P5` | In a burst, the top class is not refused more than the lowest. |
+| `stream` | Subscribers agree, gaps are announced, and a row's changes are in serial order. |
+| `cursor` | In the seeds with short streams, an actuator that is mostly down receives every record of its tables, without a gap below `cursor_retention_bytes`. |
+| `events` | In the half of the seeds that turn it on, the event log has every firing of its criticality, once and in order. |
+| `progress` | Within 5 s for each step: locks are released, every site commits, and every replica catches up. |
+
+Safety checks always apply, except that the replay is skipped if retention caused a gap in a stream.
+Freshness is checked until a majority of some shard's clocks has stepped. The time limits of P2 are
+checked if, in addition, the links have no random loss and the shard has a healthy majority. A **path** joins two such shards
+in both directions, directly or through a third site.
+
+| Due by the deadline + 20 ms | If |
+|---|---|
+| A lock's release | Its site has a path to two of the three deciders |
+| A known outcome | Its home lacks a path to at most one site |
+| An outcome or `outcome_unknown` on the stream | Always |
+| Either, for a remote child | Also, its parent wrote at its site, or has a known outcome and a path there |
+
+A node counts as faulty, and a link as cut, until 250 ms after its repair, or until a sync that the fault delayed completes,
+if that is later.
+
+A lock is checked against its attempt's deadline, which can be earlier than P2 requires. After a leader
+fault with `nearest_sites`, it is checked against its transaction's.
+
+### Results
+
+`firmdb-sim --variant VARIANT --seeds FIRST..LAST --max-failures 100`:
+
+| Variant | Seeds | Failing seeds |
+|---|---|---|
+| `standard`, `dense_faults`, `full_blocks`, `two_faults` | 5,000 each | 1 each |
+| `protection_schemes` | 5,000 | 2 |
+| `one_fault`, `partitions`, `contended_guards` | 5,000 each | 0 |
+
+These figures are of 081f180. At 584b0059, 4 of 20,000 new `standard` seeds [failed a timing check](final-audit.md#failures), and none a safety check.
+Each failure in the table is a late or unknown answer or a late lock after at least two faults. `tests/engine/fault_sweep_test.cpp`
+has scripts of the causes, and the [journal](bugs/remaining-time-limit-misses.md) has further runs.
+A seed identifies a run only on the same code: any change to the engine changes which seeds fail.
+A seed can miss P2's time limit if its faults break a [timing assumption](../docs/promises.md#timing-assumptions),
+such as two failovers near one deadline. It counts as failing.
+
+About a third of the mutations name a test. The last full run detected all of its 100 mutations, in about
+5 minutes with `--jobs 12` on a 32-vCPU machine.

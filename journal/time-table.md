@@ -1,7 +1,7 @@
 # Where the time goes
 
 The main job takes a reading through a cross-site check to a commit on several sites. Shares are of offered work, top class first.
-`firmdb-bench run` now prints these tables itself (`docs/benchmark-report.md`); those of 974354f came from separate tools.
+`firmdb-bench run` now prints these tables itself (`docs/benchmark.md#the-report`); those of 974354f came from separate tools.
 
 ## 974354f at full size
 

@@ -78,3 +78,13 @@ A template of four rows makes no heap allocation once its `WriteSet` has grown.
   `check_rule`, decoding rows and evaluating operators lead with 15% and 21%.
 - One pair of long runs showed the faster code as slower. The machine's speed varies by a factor of
   2: the first `add_4` template took 0.48 us in its best batch and 0.85 us in a slow period.
+
+## When the interpreter runs
+
+| The interpreter runs | If |
+|---|---|
+| Every call | The message of a guard has an argument that is not constant, two statements assign one column of one row, or the program names 128 rows or more |
+| One call | A computed value or an argument other than for `OUT` is NULL, two key expressions name one row, a text is several KiB long, or the call fails |
+| One call | The keys of an `IN` list are not in ascending order, in a `SELECT`, a client's `UPDATE` or on a table with a `CHECK` |
+| One call | A rule fires or names the row by its key, or the home has learned that a condition on a row differs from the first prediction |
+| One call | Its branch is not among the first 16, or gives the nth guard another message than an earlier branch does |

@@ -1,4 +1,4 @@
-// The directory with everything that the hosts of one run need (docs/benchmark-deployment.md).
+// The directory with everything that the hosts of one run need (docs/benchmark.md#several-hosts).
 // Immutable. Failure: std::runtime_error.
 #pragma once
 

@@ -11,7 +11,7 @@ struct LoadLevels {
   std::size_t high_phase = 0;
 };
 
-/// `run` is evaluate_run()'s report of `history`. docs/benchmark-report.md lists the fields.
+/// `run` is evaluate_run()'s report of `history`.
 /// Throws std::runtime_error if a phase boundary has no usage sample.
 Json describe_cost(const Workload& workload, const checker::History& history, const Json& run,
                    LoadLevels levels);

@@ -1,4 +1,4 @@
-// The result of one run as JSON (docs/benchmark-report.md), and its text form.
+// The result of one run as JSON (docs/benchmark.md#the-report), and its text form.
 #pragma once
 
 #include <nlohmann/json.hpp>

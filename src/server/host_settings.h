@@ -1,4 +1,4 @@
-// Finds kernel settings that raise a node's latency: docs/deployment.md.
+// Finds kernel settings that raise a node's latency: docs/installation.md#tuning-the-machines.
 #pragma once
 
 #include <filesystem>

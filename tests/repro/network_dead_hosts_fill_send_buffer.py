@@ -6,7 +6,7 @@ Trigger: five replicas share one subnet, and two followers' hosts lose power.
 The nodes have the send buffer that Debian 12's default net.core.wmem_max allows.
 Expected: the three remaining replicas keep committing.
 Got: sendmmsg fails with EAGAIN for every peer, including the live ones, in each ARP cycle of 3 s.
-Control: the same failure with the 4 MiB of docs/deployment.md.
+Control: the same failure with the 4 MiB of docs/installation.md#tuning-the-machines.
 Arguments: the replica count (5), and the number of subscribers whose hosts lose power too (0). `3 4` also fails.
 REACHABLE_TIME_MS=30000 selects the default ARP timer, which is random, so a run can then miss the fault.
 """

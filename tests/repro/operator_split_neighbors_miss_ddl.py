@@ -2,7 +2,7 @@
 
 Trigger:  a valid cluster file whose neighbor graph has two components: two regions of three sites
           that each list their two nearest sites. With `derived`, there is no `neighbors` key: two
-          regions of 13 sites have `rtt_ms`, as docs/deployment.md advises. There is no fault.
+          regions of 13 sites have `rtt_ms`, as docs/installation.md advises. There is no fault.
 Expected: the file is rejected, or the changes reach the second region.
 Got:      they do not until a transaction crosses the regions. A disarmed and then dropped rule
           keeps tripping, a revoked role keeps writing, and `firmdb status` has no warning.
