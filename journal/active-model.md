@@ -131,3 +131,50 @@ sensor whose newest sample is later than the episode's last firing.
 - The leader's view of unapplied episode records copied a whole row. With a second rule that fired on every
   sample, the copy was renewed before it expired, and never saw the first rule's outcomes. It now holds
   one entry for each rule.
+
+## Episodes and remote children as built
+
+An **episode** lasts while a rule's condition holds for one row. A sample's expiry does not end it, unless the reading
+then stays expired for over 60 s. That needs a condition on the sample and `once` or `until_committed`, and counts from the leader's start
+or the last clock step at the earliest. Replacing a rule by one on the other event ends its episodes too.
+The episode of an expiry rule ends with the next sample. Until then, the expiry event recurs every
+`valid_for`, or more often, down to 10 ms, if an expiry rule of the table has a shorter interval, within a [share of the site](../docs/overload.md#storms-of-firings). It counts as a sample below,
+but does not fire a rule whose previous firing still [waits](../docs/rules.md#order-of-a-sensors-firings).
+So an expiry rule that only reports through the outcome stream and writes nothing needs `repeat => 'once'`.
+
+| `repeat` | During an episode the rule fires |
+|---|---|
+| `'once'` | Once. If that firing or a descendant fails because a [restart of a site](../docs/clocks.md#restart-of-a-site) has expired its reading, and none of them has written, the next sample fires again, or the same one when it is published again |
+| `'until_committed'` (default) | At each sample until the episode is satisfied, one firing at a time |
+| An interval | At the first sample that is at least that long after the previous firing |
+
+With `until_committed`, an episode is **satisfied** once a firing or one of its descendants has committed a
+write, and no child needs a [retry](../docs/rules.md#retries). So a check that finds nothing to do runs again, as does an `UPDATE` of a missing row.
+Samples that arrive while a firing or a descendant runs do not fire; if the episode is
+unsatisfied when the last of them ends, the newest sample fires at once. The running siblings of a failed child are scheduled at its criticality.
+
+**Rules without a condition.** No sample can end the episode of a rule that has no `WHERE`, or one that
+names only key columns. Under `until_committed`, such a rule's check decides instead. Once the episode has
+written, each sample runs the check and its descendants as a **probe**, which has no effect and no outcome.
+The episode ends when a probe would write nothing. One that fails ends nothing, unless only children fail that have not written in the episode. One with a new [key](../docs/rules.md#retries) counts as written if its procedure has.
+If the result of one of those is unknown, the action and the other children can act on the next overload, and only that child waits for its result. So a check that sums
+several lines acts once on each overload, for each sensor that the rule covers, unless they share a
+[hold-off](../docs/protection-schemes.md#hold-off). With `'once'`, such a rule
+fires only for a sensor's first sample.
+
+A parent's commit record contains its children, so a new leader resumes them and none runs twice. A
+child with `site => n` is handed to that site after the parent commits, and its outcome appears in that
+site's stream. If the parent does not write at that site and finds it unreachable, the child runs at the parent's home.
+So does a child with less than 100 ms left whose site has missed its heartbeats for 25 ms, and one whose criticality a
+[narrow link](../docs/overload.md#lossy-and-narrow-links) cannot carry promptly. Otherwise other sites relay the handoff around a cut link.
+Wherever the child runs, `current_site()` is `n` in it and in its contingency, and `n` is the default site of its own children.
+
+If no handoff has arrived by the child's control point, as in a cluster split in two, its site refuses it and its contingency
+with `site_unreachable` and a message that starts with `no handoff`. Neither runs afterwards. That site may not know
+the parent's outcome, so **such a refusal does not show that the parent committed**, and a parent that ran again has a
+child with another id too. The site knows of the child only if the parent writes there.
+For any other child, and for a rule whose action has another `site` than its sensor, the site that fired it reports `outcome_unknown` with
+`site_unreachable` on its own stream by the deadline + 20 ms. The child may have committed at its site. Its outcome appears only in
+that site's stream, after the repair if the handoff was lost. A failover of the firing site near the deadline can cause this report too.
+
+A child that is already past its control point is refused in the log entry that commits its parent.

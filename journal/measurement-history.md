@@ -7,8 +7,8 @@ These two pages stood in `docs/` until the final measurements of the block engin
     make build
     build/bin/firmdb-bench run WORKLOAD.toml --runs 1 --seed 201 --report report.json
 
-Other pages cover [separate machines](../docs/multi-machine.md), [PostgreSQL](../docs/postgresql-comparison.md) and
-[client interfaces](../docs/interface-performance.md).
+Other pages cover [separate machines](../docs/multi-machine.md), [PostgreSQL](postgresql-comparison.md) and
+[client interfaces](client-library.md).
 
 ### Method
 

@@ -74,3 +74,12 @@ have their own connections.
 | `--pool-size` | 96 | Connections of a site that prepare; at most 120 |
 | `--lock-timeout-ms` | 30 | Mean of each attempt's random `lock_timeout` |
 | `--stagger-ratio` | 1 | Delays the prepares of nearer sites, so that they hold locks for less time. At 1, all votes arrive together |
+
+## Results at 3219d51f
+
+Both searches ran one after the other on a 32-vCPU AMD EPYC virtual machine that ran nothing else.
+
+| Keys | PostgreSQL, actions/s | FirmDB, actions/s | Ratio |
+|---|---|---|---|
+| Uniform | 5,922 | 119,716 | **20** |
+| Zipf 0.99 | 889 | 125,016 | **140** |

@@ -49,3 +49,20 @@ Both are linear. Per-sensor data belongs in plan rows, which cost the catalog no
 The 160 expressions of `tests/sql/expressions.tsv` have their results from PostgreSQL 15.18, and all
 match; for the 35 errors, only the failure is compared. 495,000 fuzzer runs under ASan and UBSan found
 nothing. libpg_query itself is not instrumented.
+
+## Rare differences from PostgreSQL
+
+- `numeric` exists only in [expressions and variables](../docs/sql.md#decimal-arithmetic). `sum` of integers is `bigint`.
+  `sum(bigint)` divides like a `numeric`, and a parameter beside it is one. If that would turn a `bigint` result column into a double, as in
+  `SELECT sum(kwh) - $1`, a fraction is an error; write `$1::numeric` to pass one.
+- A numeric power with a fractional or very large exponent is computed to 17 significant digits. A power
+  below 0.1 keeps 16 significant digits, where PostgreSQL 15 may keep 16 decimal places.
+
+- A record has the fields of the query that last assigned it in the procedure's text. A field that is
+  numeric in one query and `double precision` in another keeps the first of the two types. If another query has assigned
+  the record, a number is converted to the field's type. Using the field is an error if no query has run or that query lacks it, if a fraction
+  would become an integer, or if the types differ otherwise.
+
+Parameters are `$1`, `$2`, ...; each has the type of its first use, in the order FROM, select list, WHERE, HAVING, OFFSET, LIMIT, ORDER BY, GROUP BY;
+in an `UPDATE`, the order is WHERE, RETURNING, SET. Where nothing gives a type, as in `$1 > $2`, it is `text`, and a
+value of another type is an error: write `$1::float8 > $2`. `UPDATE` cannot change a primary key column.
