@@ -12,7 +12,8 @@ import tempfile
 from pathlib import Path
 
 from firmdb_audit.cpus import assign_cpus, read_steal_seconds
-from firmdb_audit.faults import FAULT_KINDS
+from firmdb_audit.faults import FAULT_KINDS, MAINTENANCE_FAULT_KINDS, REPLICA_FAULT_KINDS
+from firmdb_audit.recovery import RECOVERY_SOURCES
 from firmdb_audit.report import report_history
 from firmdb_audit.runner import RunOptions, record_history
 from firmdb_audit.worker_group import WorkerError
@@ -25,7 +26,8 @@ def parse_arguments() -> argparse.Namespace:
     add_option = parser.add_argument
     add_option("--server", type=Path, required=True, help="the firmdb program; run.sh sets it")
     add_option("--sites", type=int, default=5, help="at least 3, and at least --replicas")
-    add_option("--replicas", type=int, nargs="+", choices=(3, 5), default=(3, 5))
+    add_option("--replicas", type=int, nargs="+", choices=(1, 3, 5), default=(3, 5))
+    add_option("--shards", type=int, nargs="+", default=[], help="counts of sites 0, 1 and so on")
     add_option("--placements", nargs="+", choices=_PLACEMENTS, default=_PLACEMENTS)
     add_option("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
     add_option("--rounds", type=int, default=2, help="how often a run injects each fault")
@@ -47,7 +49,23 @@ def parse_arguments() -> argparse.Namespace:
         type=Path,
         help="kill every node under load, and continue the run with this build directory",
     )
+    add_option(
+        "--next-server",
+        type=Path,
+        help="mix nodes of this program, such as build/tests/firmdb-next, and finalize its version",
+    )
+    add_option(
+        "--recover-from",
+        nargs="+",
+        choices=RECOVERY_SOURCES,
+        default=[],
+        help="first destroy a site under load and recover it, once from each of these sources",
+    )
     arguments = parser.parse_args()
+    if arguments.upgrade_to and (
+        arguments.shards or arguments.next_server or arguments.recover_from
+    ):
+        parser.error("--upgrade-to excludes --shards, --next-server and --recover-from")
     if arguments.sites < max(arguments.replicas):
         parser.error(f"--sites {arguments.sites} is less than --replicas {max(arguments.replicas)}")
     return arguments
@@ -61,6 +79,8 @@ def run_audit(arguments: argparse.Namespace, replica_count: int, placement: str)
         f"--seed {seed} in {directory}",
         flush=True,
     )
+    excluded_faults = [*(REPLICA_FAULT_KINDS if replica_count == 1 else ())]
+    excluded_faults += MAINTENANCE_FAULT_KINDS if arguments.upgrade_to else ()
     options = RunOptions(
         server=arguments.server,
         cpus=assign_cpus(sorted(os.sched_getaffinity(0))),
@@ -68,10 +88,14 @@ def run_audit(arguments: argparse.Namespace, replica_count: int, placement: str)
         replica_count=replica_count,
         placement=placement,
         first_port=arguments.first_port,
-        faults=list(arguments.faults),
+        faults=[kind for kind in arguments.faults if kind not in excluded_faults],
         round_count=arguments.rounds,
         storm_arguments=shlex.split(arguments.storm),
         upgraded_build=arguments.upgrade_to and arguments.upgrade_to.resolve(),
+        shard_counts=arguments.shards,
+        next_server=arguments.next_server and arguments.next_server.resolve(),
+        recovery_sources=arguments.recover_from,
+        is_safety_only=arguments.safety_only,
     )
     initial_steal_seconds = read_steal_seconds()
     try:

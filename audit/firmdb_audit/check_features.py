@@ -14,6 +14,7 @@ from firmdb_audit.history import (
     VALID_FOR_SECONDS,
     History,
     Row,
+    StreamedChange,
     Violation,
 )
 
@@ -90,9 +91,23 @@ def check_event_log(history: History) -> Iterator[Violation]:
             yield Violation("event.contradicts_stream", description)
 
 
+def check_cursor_delivery(history: History) -> Iterator[Violation]:
+    """Each change is delivered until it is acknowledged. This check uses no sequence number."""
+    for stream in (stream for stream in history.streams if stream.kind == "changes"):
+        sessions = [session for session in history.cursor_sessions if session.site == stream.site]
+        processed = {identity for session in sessions for identity in session.processed_changes}
+        if not processed or any(session.has_gap for session in sessions):
+            continue
+        changes = (record for record in stream.records if isinstance(record, StreamedChange))
+        if skipped := [change for change in changes if change.get_identity() not in processed]:
+            yield Violation("cursor.skipped_record", f"{len(skipped)} records, from {skipped[0]}")
+
+
 def check_cursors(history: History) -> Iterator[Violation]:
     """A subscription gets every unacknowledged record of the stream, and no acknowledged one."""
     for stream in (stream for stream in history.streams if stream.kind == "changes"):
+        if stream.site in history.sharded_sites:
+            continue
         confirmed = attempted = -1
         for session in history.cursor_sessions:
             if session.site != stream.site:

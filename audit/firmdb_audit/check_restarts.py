@@ -12,6 +12,8 @@ def _get_sites(outcome: StreamedOutcome) -> set[int]:
     """Return the transaction's home, and the site of the sensor that fired it."""
     if outcome.firing:
         return {outcome.site, outcome.firing.site}
+    if outcome.arguments and not outcome.is_abandonment:
+        return {outcome.site, outcome.arguments[0]}
     return {outcome.site, int(outcome.token.partition("/")[0] or outcome.site)}
 
 

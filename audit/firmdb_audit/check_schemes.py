@@ -94,7 +94,9 @@ def _list_pickup_starts(history: History, state: _State, sample: Sample) -> list
     if sample.sampled_at - start > LONG_VALIDITY_SECONDS + step:
         return [sample.sampled_at]
     has_restarted = any(
-        fault.description.startswith(("kill_site", "kill_cluster", "restore_old_disk"))
+        fault.description.startswith(
+            ("kill_shard", "kill_site", "kill_cluster", "restore_old_disk")
+        )
         and sample.site in fault.isolated_sites
         and fault.measure_overlap(start, end)
         for fault in history.faults

@@ -1,6 +1,6 @@
 """Checks that streams are complete, ordered, free of repeats and stable across a power loss."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import pairwise
@@ -13,6 +13,7 @@ from firmdb_audit.history import (
     Row,
     StreamedChange,
     StreamedOutcome,
+    StreamLog,
     Violation,
 )
 
@@ -34,6 +35,25 @@ def _get_expected_replay(
     return replace(record, row=_pad_row(history, record))
 
 
+def _check_merged_replay(
+    history: History, stream: StreamLog, replay: StreamLog
+) -> Iterator[Violation]:
+    """The shards' records can be merged in another order, and a gap can be anywhere."""
+    replayed_records = defaultdict[Row, list[StreamedOutcome | StreamedChange]](list)
+    for record in replay.records:
+        replayed_records[record.get_identity()].append(record)
+    missing = []
+    for record in stream.records:
+        replayed = replayed_records[record.get_identity()]
+        if not replayed:
+            missing.append(record)
+        elif _get_expected_replay(history, record) not in replayed:
+            yield Violation("stream.changed_on_replay", f"{record} became {replayed}")
+            return
+    if len(missing) > replay.missed_count:
+        yield Violation("stream.changed_on_replay", f"{len(missing)} are gone, from {missing[0]}")
+
+
 def check_sequences(history: History) -> Iterator[Violation]:
     for stream in history.streams + history.replayed_streams:
         name = f"{stream.kind} of site {stream.site}"
@@ -43,6 +63,9 @@ def check_sequences(history: History) -> Iterator[Violation]:
         elif not stream.is_filtered and max(stream.sequences, default=-1) >= delivered_count:
             yield Violation("stream.unreported_gap", name)
     for stream, replay in zip(history.streams, history.replayed_streams, strict=False):
+        if stream.site in history.sharded_sites:
+            yield from _check_merged_replay(history, stream, replay)
+            continue
         replayed_records = dict(zip(replay.sequences, replay.records, strict=True))
         for sequence, record in zip(stream.sequences, stream.records, strict=True):
             replayed = replayed_records.get(sequence)
@@ -69,12 +92,12 @@ def check_outcome_stream(history: History) -> Iterator[Violation]:
 def check_change_stream(history: History) -> Iterator[Violation]:
     """Applying the changes in order gives the final tables."""
     changes = history.list_changes()
-    counts = Counter((change.transaction_id, change.table, change.row[:2]) for change in changes)
+    counts = Counter(change.get_identity() for change in changes)
     for write, count in counts.items():
         if count > 1:
             yield Violation("stream.repeated_change", str(write))
     complete_sites = history.list_complete_sites("changes")
-    for table in (*STREAMED_TABLES, "audit_counter"):
+    for table in (*STREAMED_TABLES, "audit_counter", "audit_meter"):
         latest = {change.row[:2]: change for change in changes if change.table == table}
         rows = {_pad_row(history, change) for change in latest.values() if not change.is_delete}
         for row in rows.symmetric_difference(history.get_final_rows(table)):

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
+from firmdb_audit.check_meters import list_meter_dependencies
 from firmdb_audit.history import INITIAL_BALANCE, VALID_FOR_SECONDS, History, Violation
 
 # The error of a client's estimate of site time. It is well below the smallest clock step.
@@ -43,6 +44,7 @@ def check_serializability(history: History) -> Iterator[Violation]:
     """Search for a cycle of write-write, write-read, read-write and session dependencies."""
     lists = _get_final_lists(history)
     edges = {edge for tokens in lists.values() for edge in pairwise(tokens)}
+    edges |= list_meter_dependencies(history)
     last_writers: dict[str, str] = {}
     for operation in history.list_committed():
         for list_id, tokens in operation.list_reads:
@@ -55,7 +57,7 @@ def check_serializability(history: History) -> Iterator[Violation]:
             edges.update((operation.token, writer) for writer in next_writers)
         if operation.client in last_writers:
             edges.add((last_writers[operation.client], operation.token))
-        if operation.appended_ids and operation.client:
+        if (operation.appended_ids or operation.meter_keys) and operation.client:
             last_writers[operation.client] = operation.token
     graph = graphlib.TopologicalSorter[str]()
     for earlier, later in edges:

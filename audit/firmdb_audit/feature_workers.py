@@ -1,4 +1,4 @@
-"""Workers for the rules of schemes.sql, disarming, ALTER TABLE and cursors. See workers.py."""
+"""Workers for the rules of schemes.sql and flows.sql, disarming, ALTER TABLE and cursors."""
 
 import math
 import random
@@ -18,9 +18,12 @@ from firmdb_audit.history import (
     AddedColumn,
     ArmingWindow,
     CursorSession,
+    FlowSample,
     History,
     Operation,
+    Row,
     Sample,
+    StreamedChange,
 )
 from firmdb_audit.sessions import NativeSession, Target
 from firmdb_audit.workers import ShouldStop, apply_script, retry_connection
@@ -28,6 +31,11 @@ from firmdb_audit.workers import ShouldStop, apply_script, retry_connection
 # Within the limit on the size of the added columns' defaults.
 _MAX_ADDED_COLUMNS = 60
 _CURSOR_SESSION_SECONDS = 0.05
+_CURSOR_IDLE_SECONDS = 1
+_FLOW_SENSOR_COUNT = 3
+# Of each so many accepted samples of audit_flow, all but the first few are in an episode.
+_FLOW_CYCLE_LENGTH = 30
+_NORMAL_FLOW_SAMPLE_COUNT = 5
 _CRITICAL_OPTIONS: dict[str, Any] = {"timeout": 0.3, "criticality": 15}
 
 
@@ -52,6 +60,30 @@ def publish_signal(should_stop: ShouldStop, target: Target, site: int) -> Histor
             is_accepted = client.publish_readings("audit_signal", rows).accepted_count == len(rows)
         samples.append(Sample(site, len(samples), level, now.timestamp(), time.time(), is_accepted))
     return History(samples=samples)
+
+
+def publish_flow(should_stop: ShouldStop, target: Target, site: int) -> History:
+    """Publish more often than once in a round trip between two sites."""
+    samples: list[FlowSample] = []
+    generator = random.Random(f"{target.seed}/flow{site}")
+    client = _connect_client(target, site)
+    accepted_count = 0
+    while not should_stop():
+        is_accepted = not samples or samples[-1].is_accepted
+        time.sleep(generator.uniform(0, 0.008) if is_accepted else 0.05)
+        if generator.random() < 0.002:
+            time.sleep(generator.uniform(0.5, 1.5) * VALID_FOR_SECONDS)
+        cycle, index = divmod(accepted_count, _FLOW_CYCLE_LENGTH)
+        episode = 0 if index < _NORMAL_FLOW_SAMPLE_COUNT else cycle + 1
+        values = (len(samples), generator.uniform(-95, 100), episode)
+        now = datetime.now(UTC)
+        rows = [(site, sensor, *values, now) for sensor in range(_FLOW_SENSOR_COUNT)]
+        is_accepted = False
+        with suppress(firmdb.PublishError):
+            is_accepted = client.publish_readings("audit_flow", rows).accepted_count == len(rows)
+        samples.append(FlowSample(site, *values, now.timestamp(), time.time(), is_accepted))
+        accepted_count += is_accepted
+    return History(flow_samples=samples)
 
 
 def toggle_arming(should_stop: ShouldStop, target: Target, site: int) -> History:
@@ -151,6 +183,23 @@ def follow_cursors(should_stop: ShouldStop, target: Target, role: str) -> Histor
     return history
 
 
+def drain_cursor(target: Target, site: int, role: str) -> CursorSession:
+    """Read the unacknowledged records. Requires that nothing writes."""
+    session = CursorSession(site)
+    client = _connect_client(target, site, role=role)
+    with client.follow_changes(site, 0, cursor="audit", raise_on_silence=False) as stream:
+        try:
+            while record := stream.read_record(timeout=_CURSOR_IDLE_SECONDS):
+                session.processed_changes.append(_get_identity(record))
+        except firmdb.StreamGapError:
+            session.has_gap = True
+    return session
+
+
+def _get_identity(change: firmdb.Change) -> Row:
+    return StreamedChange(change.transaction_id, change.table, False, change.row).get_identity()
+
+
 def _consume_records(
     stream: firmdb.Stream[firmdb.Change],
     session: CursorSession,
@@ -165,11 +214,15 @@ def _consume_records(
             session.sequences.append(record.sequence - origin)
     except firmdb.StreamGapError as gap:
         session.acknowledged_sequence = gap.first_sequence + gap.missed_count - 1 - origin
+        session.has_gap = True
         stream.acknowledge(gap)
     else:
         if not records:
             return
         processed = generator.choice(records[-5:])
         session.acknowledged_sequence = processed.sequence - origin
+        session.processed_changes = [
+            _get_identity(record) for record in records if record.sequence <= processed.sequence
+        ]
         stream.acknowledge(processed)
     session.is_confirmed = True

@@ -16,6 +16,16 @@ ADDED_COLUMN_VALUE = 2
 # The columns of audit_counter before the first ALTER TABLE.
 COUNTER_COLUMN_COUNT = 3
 INITIAL_BALANCE = 50
+METERS_PER_SITE = 1000
+# All transactions write the first meters of each site, and only wide updates the others.
+HOT_METER_COUNT = 4
+WINDOW_SECONDS = 0.5
+# The rules of flows.sql fire at the samples whose numbers are multiples of these.
+WINDOW_PERIOD = 4
+STEP_PERIOD = 16
+STEP_DELAY_SECONDS = (0.15, 0.9)
+SELECTED_FEEDER_COUNT = 3
+ALL_FEEDER_COUNT = 5
 STREAMED_TABLES = ("audit_list", "audit_account", "audit_receipt", "audit_log")
 
 Row: TypeAlias = tuple[Any, ...]
@@ -24,6 +34,23 @@ Row: TypeAlias = tuple[Any, ...]
 class Violation(NamedTuple):
     kind: str
     description: str
+
+
+class Meter(NamedTuple):
+    """A row of audit_meter."""
+
+    site: int
+    id: int
+    token: str = "initial"
+    total: int = 0
+    energy: float = 50.0
+    level: int = 0
+    stage: int = 0
+    sample: int = 0
+
+
+def list_initial_meters(site: int) -> list[Meter]:
+    return [Meter(site, index, stage=int(index % 4 == 3)) for index in range(METERS_PER_SITE)]
 
 
 @dataclass
@@ -56,6 +83,33 @@ class Operation:
     sample_times: list[float] = field(default_factory=list)
     sensor_count: int = 0
     skipped_sites: list[int] = field(default_factory=list)
+    # The meters that its arguments name, and the number that it adds or assigns.
+    meter_keys: list[tuple[int, int]] = field(default_factory=list)
+    amount: float = 0
+    meter_reads: list[Meter] = field(default_factory=list)
+    # From its answer or from get_outcome, for the transactions of meter_transactions.py.
+    result_rows: list[Row] | None = None
+    # The site, and the exclusive start and inclusive end of the sample times.
+    history_range: tuple[float, ...] | None = None
+    entry_sites: list[int] = field(default_factory=list)
+
+    @property
+    def is_unresolved(self) -> bool:
+        """get_outcome has not yet supplied the status or the rows that the answer lacked."""
+        is_incomplete = self.status == "outcome_unknown" or self.reason == "result_unavailable"
+        return is_incomplete and not self.resolution
+
+
+class FlowSample(NamedTuple):
+    """One sample of all of a site's sensors in audit_flow. If not accepted, it may be stored."""
+
+    site: int
+    number: int
+    value: float
+    episode: int
+    sampled_at: float
+    answered_at: float
+    is_accepted: bool
 
 
 class Sample(NamedTuple):
@@ -129,6 +183,9 @@ class CursorSession:
     sequences: list[int] = field(default_factory=list)
     acknowledged_sequence: int = -1
     is_confirmed: bool = False
+    # get_identity() of each record that it tried to acknowledge, or read after the last write.
+    processed_changes: list[Row] = field(default_factory=list)
+    has_gap: bool = False
 
 
 @dataclass
@@ -154,6 +211,16 @@ class StreamedOutcome:
     received_at: float = field(default=0.0, compare=False)
     # The rules that overload made the site skip for the sample at `event_time`.
     skipped_rules: tuple[str, ...] = ()
+    # Replaces `token` for a transaction of flows.sql. The first is the site of the sensor.
+    arguments: Row = ()
+
+    def get_identity(self) -> Row:
+        return (self.transaction_id, self.status)
+
+    @property
+    def is_abandonment(self) -> bool:
+        """It reports no transaction, and its only argument is an idempotency key."""
+        return self.reason == "retry_abandoned"
 
     @property
     def is_interrupted(self) -> bool:
@@ -167,6 +234,9 @@ class StreamedChange:
     table: str
     is_delete: bool
     row: Row
+
+    def get_identity(self) -> Row:
+        return (self.transaction_id, self.table, self.row[:2])
 
 
 @dataclass
@@ -204,6 +274,19 @@ class Interval:
 
 
 @dataclass
+class Recovery:
+    site: int
+    source: str
+    # The source must have every commit that was acknowledged before this time.
+    source_taken_at: float
+    ended_at: float
+    report: str = field(repr=False)
+    operations: list[Operation] = field(default_factory=list, repr=False)
+    # The rows of audit_entry afterwards.
+    entries: list[Row] = field(default_factory=list, repr=False)
+
+
+@dataclass
 class OverdueLock:
     site: int
     transaction_id: str
@@ -238,6 +321,10 @@ class History:
     # For each sensor of audit_sensor, the last sample that was reported as accepted.
     final_silences: list[Silence] = field(default_factory=list)
     samples: list[Sample] = field(default_factory=list)
+    flow_samples: list[FlowSample] = field(default_factory=list)
+    recoveries: list[Recovery] = field(default_factory=list)
+    # Two subscriptions can number the records of these sites differently.
+    sharded_sites: list[int] = field(default_factory=list)
     arming_windows: list[ArmingWindow] = field(default_factory=list)
     added_columns: list[AddedColumn] = field(default_factory=list)
     # Transactions during which ALTER TABLE shortened their reading's `valid_for`.
@@ -294,6 +381,11 @@ class History:
             if fault.measure_overlap(start, end) and set(sites) & set(fault.isolated_sites)
         )
         return max(steps, default=0.0)
+
+    def list_all_operations(self) -> list[Operation]:
+        return [
+            each for recovery in self.recoveries for each in recovery.operations
+        ] + self.operations
 
     def list_committed(self) -> list[Operation]:
         return [operation for operation in self.operations if operation.status == "committed"]

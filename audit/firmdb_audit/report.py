@@ -6,6 +6,9 @@ from statistics import median
 
 from firmdb_audit import (
     check_features,
+    check_flows,
+    check_meters,
+    check_recovery,
     check_restarts,
     check_rules,
     check_schemes,
@@ -21,6 +24,13 @@ _SAFETY_CHECKS = (
     check_transactions.check_serializability,
     check_transactions.check_balances,
     check_transactions.check_commit_times,
+    check_meters.check_meter_writes,
+    check_meters.check_meter_reads,
+    check_flows.check_windows,
+    check_flows.check_history_reads,
+    check_flows.check_steps,
+    check_flows.check_retries,
+    check_recovery.check_recoveries,
     check_rules.check_rule_effects,
     check_rules.check_rule_outcomes,
     check_rules.check_expiry_rules,
@@ -35,6 +45,7 @@ _SAFETY_CHECKS = (
     check_features.check_changed_columns,
     check_features.check_event_log,
     check_features.check_cursors,
+    check_features.check_cursor_delivery,
     check_streams.check_sequences,
     check_streams.check_outcome_stream,
     check_streams.check_change_stream,
@@ -58,7 +69,7 @@ def find_violations(history: History) -> list[Violation]:
     ]
     violations += [
         Violation("audit.invalid_request", str(operation))
-        for operation in history.operations
+        for operation in history.list_all_operations()
         if operation.reason == "invalid_request"
         # The build that --upgrade-to starts from may lack is_reachable().
         and (
@@ -115,8 +126,30 @@ def _list_feature_results(history: History) -> list[tuple[str, str]]:
     return rows + [("event log", row[2]) for row in history.get_final_rows("firmdb_events")]
 
 
+def _list_flow_results(history: History) -> list[tuple[str, str]]:
+    rows = [
+        ("flow samples", "accepted" if sample.is_accepted else "unconfirmed")
+        for sample in history.flow_samples
+    ]
+    return rows + [
+        (outcome.procedure, outcome.reason.replace("none", outcome.status))
+        for outcome in history.list_outcomes()
+        if outcome.arguments
+    ]
+
+
 def _print_coverage(history: History) -> None:
-    rows = [(operation.kind, operation.status) for operation in history.operations]
+    rows = [(operation.kind, operation.status) for operation in history.list_all_operations()]
+    rows += [
+        ("late results", operation.resolution or "unresolved")
+        for operation in history.operations
+        if operation.reason == "result_unavailable"
+    ]
+    rows += [
+        (f"recovery from {recovery.source}", line)
+        for recovery in history.recoveries
+        for line in ("done", *check_recovery.parse_report(recovery).values())
+    ]
     rows += [
         ("get_outcome", operation.resolution)
         for operation in history.operations
@@ -127,7 +160,7 @@ def _print_coverage(history: History) -> None:
         for outcome in history.list_outcomes()
         if outcome.token
     ]
-    rows += _list_feature_results(history)
+    rows += _list_feature_results(history) + _list_flow_results(history)
     counts = sorted(Counter(rows).items())
     for kind in sorted({kind for kind, _ in rows}):
         cells = (f"{count} {status}" for (name, status), count in counts if name == kind)
@@ -168,7 +201,7 @@ def report_history(history: History, is_safety_only: bool) -> bool:
     has_passed = not violations and not findings
     timing = f"{len(findings)} timing findings"
     print(
-        f"{'PASS' if has_passed else 'FAIL'}: {len(history.operations)} operations, "
+        f"{'PASS' if has_passed else 'FAIL'}: {len(history.list_all_operations())} operations, "
         f"{len(history.faults)} faults, {len(violations)} safety violations, "
         f"{'timing not checked' if is_safety_only else timing}",
         flush=True,

@@ -1,5 +1,6 @@
 """One audit run: starts a cluster, records a history under faults, and reads the final state."""
 
+import random
 import re
 import subprocess
 import threading
@@ -10,34 +11,25 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import firmdb
-from firmdb_audit import feature_workers, workers
+from firmdb_audit import feature_workers, schema, workers
+from firmdb_audit.administration import install_program
 from firmdb_audit.cpus import CpuAssignment, use_cpus
 from firmdb_audit.faults import FaultInjector
-from firmdb_audit.history import (
-    EVENT_LOG_CRITICALITY,
-    HOLD_OFF_SECONDS,
-    INITIAL_BALANCE,
-    LONG_VALIDITY_SECONDS,
-    PICKUP_DELAY_SECONDS,
-    SCHEMES,
-    STREAMED_TABLES,
-    VALID_FOR_SECONDS,
-    History,
-    StreamLog,
-)
-from firmdb_audit.sessions import Gateway, Target
+from firmdb_audit.history import EVENT_LOG_CRITICALITY, STREAMED_TABLES, History, StreamLog
+from firmdb_audit.meter_transactions import METER_KINDS, WIDE_KINDS
+from firmdb_audit.recovery import record_recovery
+from firmdb_audit.sessions import Gateway, Target, get_server_link
 from firmdb_audit.storm import run_storm
+from firmdb_audit.transactions import TRANSACTION_KINDS
 from firmdb_audit.worker_group import Job, WorkerGroup, call_with_module_path
 from firmdb_local_cluster import LocalCluster
 
 # Longer than any deadline of the workload, plus the longest recovery retry interval.
 _SETTLE_SECONDS = 2
-_SCHEMA_INTERVALS = {
-    "VALID_FOR": VALID_FOR_SECONDS,
-    "LONG_VALIDITY": LONG_VALIDITY_SECONDS,
-    "PICKUP_DELAY": PICKUP_DELAY_SECONDS,
-    "HOLD_OFF": HOLD_OFF_SECONDS,
-}
+# These faults write the audit's tables, so they cannot precede a recovery.
+_WRITING_FAULTS = ("step_site_clocks", "overload_site")
+_FAULT_COUNT_BEFORE_RECOVERY = 2
+_SCANNED_FEATURE_TABLES = ("audit_meter", "audit_step", "audit_shedding")
 # The columns and the condition with which each table is read at the end.
 _FEATURE_QUERIES = {
     "audit_action": ("*", "true"),
@@ -61,6 +53,15 @@ class RunOptions:
     storm_arguments: list[str]
     # The build directory of the release that continues the run on the data of `server`.
     upgraded_build: Path | None
+    # Of sites 0, 1 and so on. The others have one shard.
+    shard_counts: list[int]
+    # The program of the next version, to which the nodes are upgraded one at a time.
+    next_server: Path | None
+    recovery_sources: list[str]
+    is_safety_only: bool
+
+    def list_programs(self) -> list[Path]:
+        return [self.server, self.next_server] if self.next_server else [self.server]
 
     def has_feature_workers(self) -> bool:
         """An upgrade may start from a build that lacks the features of schemes.sql."""
@@ -75,16 +76,20 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
     cluster_file = directory / "cluster.toml"
     cluster_file.write_text(_format_cluster_file(options))
     history = History()
+    history.sharded_sites = [site for site, count in enumerate(options.shard_counts) if count > 1]
     with ExitStack() as stack:
         stack.enter_context(use_cpus(options.cpus.client_cpus))
         cluster = stack.enter_context(
             _run_cluster(cluster_file, options, use_free_ports=options.first_port is None)
         )
-        _create_schema(cluster_file, options)
+        _create_definitions(cluster_file, options)
         target = stack.enter_context(_run_gateways(cluster_file, options, seed))
+        _record_recoveries(cluster, target, options, history)
+        with firmdb.Client(cluster_file, request_timeout=60) as client:
+            schema.insert_initial_rows(client, options.has_feature_workers())
         if options.upgraded_build is None:
             _record_until_idle(cluster, target, options, history)
-            _read_feature_state(target, history)
+            _read_feature_state(target, options, history)
         else:
             _record_until_kill(cluster, target, options, history)
     if options.upgraded_build is None:
@@ -104,8 +109,10 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
 def _run_cluster(
     cluster_file: Path, options: RunOptions, use_free_ports: bool
 ) -> Iterator[LocalCluster]:
+    server_link = get_server_link(cluster_file)
+    install_program(server_link, options.server)
     with use_cpus(options.cpus.server_cpus):
-        cluster = LocalCluster(str(cluster_file), str(options.server), use_free_ports)
+        cluster = LocalCluster(str(cluster_file), str(server_link), use_free_ports)
     try:
         cluster.start_nodes()
         cluster.wait_until_ready()
@@ -114,8 +121,25 @@ def _run_cluster(
         cluster.get_processes().kill_nodes(cluster.list_nodes())
 
 
+def _record_recoveries(
+    cluster: LocalCluster, target: Target, options: RunOptions, history: History
+) -> None:
+    """A recovery may lose commits, so it precedes the workloads whose checks allow no loss."""
+    generator = random.Random(f"{target.seed}/recoveries")
+    kinds = [kind for kind in options.faults if kind not in _WRITING_FAULTS]
+    target = replace(target, seed=generator.getrandbits(32))
+    injector = FaultInjector(cluster, target, history, options.list_programs())
+    for index, source in enumerate(options.recovery_sources):
+        faults = generator.sample(kinds, min(len(kinds), _FAULT_COUNT_BEFORE_RECOVERY))
+        history.recoveries.append(record_recovery(injector, target, source, faults, index))
+
+
 def _inject_faults(injector: FaultInjector, options: RunOptions, groups: list[WorkerGroup]) -> None:
-    for kind in injector.draw_faults(options.faults, options.round_count):
+    kinds = list(injector.draw_faults(options.faults, options.round_count))
+    if options.next_server:
+        kinds.insert(len(kinds) * 2 // 3, "finalize_upgrade")
+        kinds.insert(0, "restart_replicas")
+    for kind in kinds:
         injector.inject_fault(kind)
         for group in groups:
             group.check_workers()
@@ -125,14 +149,15 @@ def _record_until_idle(
     cluster: LocalCluster, target: Target, options: RunOptions, history: History
 ) -> None:
     """After all transactions have ended, restarts every node and reads the final state."""
-    injector = FaultInjector(cluster, target, history)
+    injector = FaultInjector(cluster, target, history, options.list_programs())
     observer_jobs = _list_stream_jobs(target, options, history.streams, is_drained=True)
-    observer_jobs += [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
-    observer_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
-    observer_jobs.append((workers.probe_disk, target.cluster_file.parent))
+    if not options.is_safety_only:
+        observer_jobs += [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
+        observer_jobs += [(workers.probe_server_cpu, cpu) for cpu in options.cpus.server_cpus]
+        observer_jobs.append((workers.probe_disk, target.cluster_file.parent))
     with WorkerGroup(observer_jobs) as observers:
         with WorkerGroup(
-            _list_client_jobs(target) + _list_feature_jobs(target, options)
+            _list_client_jobs(target, options) + _list_feature_jobs(target, options)
         ) as clients:
             with run_storm(options.server, target.cluster_file, options.storm_arguments, history):
                 _inject_faults(injector, options, [clients, observers])
@@ -150,10 +175,10 @@ def _record_until_kill(
     cluster: LocalCluster, target: Target, options: RunOptions, history: History
 ) -> None:
     """Ends by killing every node under load, while the witnesses of a paused site recover."""
-    injector = FaultInjector(cluster, target, history)
+    injector = FaultInjector(cluster, target, history, options.list_programs())
     with (
         WorkerGroup(_list_stream_jobs(target, options, [], is_drained=False)) as subscribers,
-        WorkerGroup(_list_client_jobs(target)) as clients,
+        WorkerGroup(_list_client_jobs(target, options)) as clients,
     ):
         with run_storm(options.server, target.cluster_file, options.storm_arguments, history):
             _inject_faults(injector, options, [clients, subscribers])
@@ -181,8 +206,10 @@ def _format_cluster_file(options: RunOptions) -> str:
     # Without a storm, the default threshold would never start a checkpoint.
     replication = "" if options.storm_arguments else "checkpoint_log_bytes = 131072"
     engine = f"event_log_criticality = {EVENT_LOG_CRITICALITY}"
+    shards = f"shards = {options.shard_counts}" if options.shard_counts else ""
     return f"""
         [local]
+        {shards}
         sites = {options.site_count}
         replicas = {options.replica_count}
         placement = "{options.placement}"
@@ -200,25 +227,9 @@ def _format_cluster_file(options: RunOptions) -> str:
     """
 
 
-def _create_schema(cluster_file: Path, options: RunOptions) -> None:
-    script = (Path(__file__).parent / "schema.sql").read_text()
-    if options.has_feature_workers():
-        script += (Path(__file__).parent / "schemes.sql").read_text()
-    script = script.replace("SITE_COUNT", str(options.site_count))
-    for name, seconds in _SCHEMA_INTERVALS.items():
-        script = script.replace(name, f"{seconds}s")
+def _create_definitions(cluster_file: Path, options: RunOptions) -> None:
     with firmdb.Client(cluster_file, request_timeout=60) as client:
-        client.apply_definitions(script)
-        for site in range(options.site_count):
-            client.execute_sql("INSERT INTO audit_zero VALUES ($1, 0)", [site], timeout=30)
-            client.execute_sql(
-                "INSERT INTO audit_account VALUES ($1, $1, $3), ($2, $1, $3)",
-                [site, (site + 1) % options.site_count, INITIAL_BALANCE],
-                timeout=30,
-            )
-            for scheme in SCHEMES if options.has_feature_workers() else ():
-                statement = "INSERT INTO audit_counter VALUES ($1, $2, 0)"
-                client.execute_sql(statement, [site, scheme], timeout=30)
+        schema.create_definitions(client, options.has_feature_workers(), bool(options.shard_counts))
     command = ["credentials", "issue", "--role", "audit_subscriber", "--cluster", str(cluster_file)]
     subprocess.run([str(options.server), *command], check=True, stdout=subprocess.DEVNULL)
 
@@ -279,12 +290,13 @@ def _list_stream_jobs(
     ]
 
 
-def _list_client_jobs(target: Target) -> list[Job]:
+def _list_client_jobs(target: Target, options: RunOptions) -> list[Job]:
+    kinds = [*TRANSACTION_KINDS, *(METER_KINDS if options.has_feature_workers() else ())]
     jobs: list[Job] = [(workers.apply_definitions, target)]
     for site in range(target.site_count):
         jobs.append((workers.publish_episodes, target, site))
         for name in (f"cpp{site}a", f"cpp{site}b", f"pg{site}"):
-            jobs.append((workers.run_transactions, target, site, target.qualify_name(name)))
+            jobs.append((workers.run_transactions, target, site, target.qualify_name(name), kinds))
     return jobs
 
 
@@ -295,12 +307,23 @@ def _list_feature_jobs(target: Target, options: RunOptions) -> list[Job]:
         (feature_workers.toggle_arming, target, target.seed % target.site_count),
         (feature_workers.alter_tables, target),
         (feature_workers.follow_cursors, target, _get_subscriber_role(options)),
-        *((feature_workers.publish_signal, target, site) for site in range(target.site_count)),
+        (workers.run_transactions, target, target.seed % target.site_count, "wide", [*WIDE_KINDS]),
+        *(
+            (publish, target, site)
+            for publish in (feature_workers.publish_signal, feature_workers.publish_flow)
+            for site in range(target.site_count)
+        ),
     ]
 
 
-def _read_feature_state(target: Target, history: History) -> None:
+def _read_feature_state(target: Target, options: RunOptions, history: History) -> None:
+    history.cursor_sessions += [
+        feature_workers.drain_cursor(target, site, _get_subscriber_role(options))
+        for site in range(target.site_count)
+    ]
     with firmdb.Client(target.cluster_file, request_timeout=60) as client:
+        for table in _SCANNED_FEATURE_TABLES:
+            history.final_rows[table] = list(client.scan_table(table))
         for table, (columns, condition) in _FEATURE_QUERIES.items():
             query = f"SELECT {columns} FROM {table} WHERE site = $1 AND {condition}"
             history.final_rows[table] = [
@@ -352,5 +375,5 @@ def _read_final_state(target: Target, options: RunOptions, history: History) -> 
 def _resolve_outcomes(target: Target, history: History) -> None:
     clients = [firmdb.Client(target.cluster_file, site=site) for site in range(target.site_count)]
     for operation in history.operations:
-        if operation.status == "outcome_unknown" and operation.client and not operation.resolution:
+        if operation.is_unresolved and operation.client:
             workers.resolve_outcome(lambda: False, clients[operation.home_site], operation)

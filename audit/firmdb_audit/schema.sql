@@ -1,9 +1,9 @@
--- SITE_COUNT and VALID_FOR are substituted before the script is applied.
+-- schema.py substitutes the placeholders, such as SITE_COUNT, in this file and the other scripts.
 
 -- A list is one row, at site id % SITE_COUNT or the next one. Its items are unique tokens, so its
 -- final value gives the order of its versions.
 CREATE TABLE audit_list (site integer, id integer, items text, PRIMARY KEY (site, id))
-WITH (site_column = site);
+WITH (site_column = site SPLIT_BY_ID);
 
 CREATE PROCEDURE audit_read(p_id integer, INOUT p_items text, INOUT p_site integer)
 LANGUAGE plpgsql AS $$
@@ -44,11 +44,11 @@ END $$;
 -- An account has a row at site `id` and one at the next site. Their sum must not be negative.
 CREATE TABLE audit_account (
     site integer, id integer, balance bigint NOT NULL, PRIMARY KEY (site, id)
-) WITH (site_column = site);
+) WITH (site_column = site SPLIT_BY_ID);
 
 -- A transaction leaves one receipt at each of two sites, without reading.
 CREATE TABLE audit_receipt (site integer, id text, token text, PRIMARY KEY (site, id))
-WITH (site_column = site);
+WITH (site_column = site SPLIT_BY_TEXT_ID);
 
 CREATE PROCEDURE audit_write_receipts(p_site integer, p_token text) LANGUAGE plpgsql AS $$
 BEGIN
@@ -75,7 +75,7 @@ END $$;
 -- `episode` is 0 between episodes, and their number during one.
 CREATE TABLE audit_sensor (
     site integer, id integer, episode integer, sampled_at timestamptz, PRIMARY KEY (site, id)
-) WITH (site_column = site, time_column = sampled_at, valid_for = 'VALID_FOR');
+) WITH (site_column = site SPLIT_BY_ID, time_column = sampled_at, valid_for = 'VALID_FOR');
 
 CREATE TABLE audit_zero (site integer PRIMARY KEY, value integer NOT NULL CHECK (value >= 0))
 WITH (site_column = site);
@@ -112,7 +112,7 @@ END $$;
 
 -- The receipts of a parent that can be retried: plain inserts into a table that nothing reads.
 CREATE TABLE audit_log (site integer, id text, token text, PRIMARY KEY (site, id))
-WITH (site_column = site);
+WITH (site_column = site SPLIT_BY_TEXT_ID);
 
 CREATE PROCEDURE audit_write_log(p_site integer, p_token text) LANGUAGE plpgsql AS $$
 BEGIN

@@ -3,15 +3,15 @@
 CREATE TABLE audit_signal (
     site integer, id integer, sample integer, level integer, sampled_at timestamptz,
     PRIMARY KEY (site, id)
-) WITH (site_column = site, time_column = sampled_at, valid_for = 'LONG_VALIDITY');
+) WITH (site_column = site SPLIT_BY_ID, time_column = sampled_at, valid_for = 'LONG_VALIDITY');
 
 -- Numbers the commits of one rule for one sensor.
 CREATE TABLE audit_counter (site integer, scheme text, total integer, PRIMARY KEY (site, scheme))
-WITH (site_column = site);
+WITH (site_column = site SPLIT_BY_SCHEME);
 
 CREATE TABLE audit_action (
     site integer, id text, scheme text, sample integer, commit_index integer, PRIMARY KEY (site, id)
-) WITH (site_column = site);
+) WITH (site_column = site SPLIT_BY_TEXT_ID);
 
 -- The audit reads p_old_sample from the outcome's arguments.
 CREATE PROCEDURE audit_act(p_site integer, p_scheme text, p_sample integer, p_old_sample integer)

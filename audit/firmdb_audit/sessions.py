@@ -27,6 +27,11 @@ class Gateway(NamedTuple):
     pid: int
 
 
+def get_server_link(cluster_file: Path) -> Path:
+    """Return the symbolic link to the program that a starting node runs."""
+    return cluster_file.with_name("firmdb")
+
+
 @dataclass(frozen=True)
 class Target:
     """The cluster under audit, as a worker process sees it."""
@@ -37,6 +42,10 @@ class Target:
     seed: int
     # The workers that run after an upgrade need other tokens and episodes than those before it.
     is_upgraded: bool = False
+
+    @property
+    def server_link(self) -> Path:
+        return get_server_link(self.cluster_file)
 
     def qualify_name(self, name: str) -> str:
         return f"{name}_upgraded" if self.is_upgraded else name
@@ -62,6 +71,7 @@ class NativeSession:
 
         def execute_statement(text: str, values: Row) -> list[Row]:
             result = self._client.execute_sql(text, values, **options)
+            operation.transaction_id = result.transaction_id
             # The client of a build that --upgrade-to starts from may lack the attribute.
             operation.skipped_sites = list(getattr(result, "skipped_sites", ()))
             return result.rows
@@ -78,7 +88,8 @@ class NativeSession:
                 firmdb.OutcomeUnknownError: "outcome_unknown",
                 firmdb.RefusedError: "refused",
             }
-            operation.status = statuses.get(type(error), "aborted")
+            if error.reason != "result_unavailable":
+                operation.status = statuses.get(type(error), "aborted")
             operation.reason = error.reason
             operation.transaction_id = error.transaction_id
 
@@ -96,12 +107,12 @@ class GatewaySession:
             autocommit=True,
             prepare_threshold=None,
         )
-        self._skipped_sites: list[int] = []
-        self._connection.add_notice_handler(self._record_skipped_sites)
+        self._operation = Operation("", "")
+        self._connection.add_notice_handler(self._record_warning)
 
     @contextmanager
     def open_transaction(self, operation: Operation, is_interactive: bool) -> Iterator[Execute]:
-        self._skipped_sites = operation.skipped_sites
+        self._operation = operation
         self._execute_sql(
             f"SET deadline = '{operation.timeout}s'; SET criticality = {operation.criticality}"
             + ("; BEGIN" if is_interactive else "")
@@ -123,9 +134,13 @@ class GatewaySession:
             if is_interactive:
                 self._execute_sql("ROLLBACK")
 
-    def _record_skipped_sites(self, notice: psycopg.errors.Diagnostic) -> None:
-        if sites := re.search(r"skipped sites: ([\d, ]+)", notice.message_primary or ""):
-            self._skipped_sites.extend(map(int, sites[1].split(",")))
+    def _record_warning(self, notice: psycopg.errors.Diagnostic) -> None:
+        message = notice.message_primary or ""
+        if sites := re.search(r"skipped sites: ([\d, ]+)", message):
+            self._operation.skipped_sites.extend(map(int, sites[1].split(",")))
+        if transaction := re.fullmatch(r"no rows are returned: .* \(transaction (\S+)\)", message):
+            self._operation.reason = "result_unavailable"
+            self._operation.transaction_id = transaction[1]
 
     def _execute_sql(self, statement: str, parameters: Row = ()) -> list[Row]:
         query = re.sub(r"\$\d+", "%s", statement).encode()

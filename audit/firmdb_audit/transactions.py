@@ -24,7 +24,7 @@ class TransactionBody:
     def update_lists(self) -> None:
         ids = self.generator.sample(self._get_active_ids(), self.generator.choice((2, 3)))
         self.operation.appended_ids = ids[1:]
-        rows = self._execute_sql(
+        rows = self.execute_sql(
             "CALL audit_update($1, $2, $3, $4, $5, NULL, NULL, NULL)",
             self.operation.token,
             self.generator.random() < 0.3,
@@ -36,7 +36,7 @@ class TransactionBody:
     def scan_lists(self) -> None:
         first_id = self.generator.choice(self._get_active_ids())
         ids = range(first_id, first_id + self.generator.choice((2, 4, 16)))
-        rows = self._execute_sql(
+        rows = self.execute_sql(
             "SELECT id, items FROM audit_list WHERE id BETWEEN $1 AND $2", ids[0], ids[-1]
         )
         self.operation.list_reads += [(list_id, items.split()) for list_id, items in rows]
@@ -55,19 +55,19 @@ class TransactionBody:
         )
         self.operation.balance_changes = [(*source, -amount), (*destination, amount)]
         arguments = (self.operation.token, amount, *source, *destination)
-        self._execute_sql("CALL audit_transfer($1, $2, $3, $4, $5, $6)", *arguments)
+        self.execute_sql("CALL audit_transfer($1, $2, $3, $4, $5, $6)", *arguments)
 
     def read_balances(self) -> None:
-        self.operation.balances = self._execute_sql("SELECT * FROM audit_account")
+        self.operation.balances = self.execute_sql("SELECT * FROM audit_account")
 
     def read_reachable_balances(self) -> None:
         query = "SELECT * FROM audit_account WHERE is_reachable(site)"
-        self.operation.balances = self._execute_sql(query)
+        self.operation.balances = self.execute_sql(query)
 
     def read_sensors(self) -> None:
         sites = self.generator.sample(range(self.site_count), 2)
         self.operation.sensor_count = len(sites)
-        rows = self._execute_sql(
+        rows = self.execute_sql(
             "SELECT sampled_at FROM audit_sensor WHERE site IN ($1, $2) AND id = 0", *sites
         )
         self.operation.sample_times = [row[0].timestamp() for row in rows]
@@ -78,7 +78,7 @@ class TransactionBody:
         time.sleep(self.generator.uniform(0.5, 1.1) * VALID_FOR_SECONDS)
 
     def probe_locks(self) -> None:
-        rows = self._execute_sql(
+        rows = self.execute_sql(
             "SELECT deadline, transaction_id, site FROM firmdb_locks WHERE site = current_site()"
         )
         self.history.overdue_locks += [
@@ -87,16 +87,17 @@ class TransactionBody:
             if deadline.timestamp() < self.operation.started_at
         ]
 
+    def execute_sql(self, statement: str, *parameters: object) -> list[Row]:
+        self.operation.commit_sent_at = time.time()
+        try:
+            return self.send_statement(statement, parameters)
+        finally:
+            self.operation.first_reply_at = self.operation.first_reply_at or time.time()
+
     def _get_active_ids(self) -> range:
         ids_per_second = _LIST_IDS_PER_SECOND_AND_SITE * self.site_count
         first_id = int(time.monotonic() * ids_per_second) % 10**9
         return range(first_id, first_id + _ACTIVE_LISTS_PER_SITE * self.site_count)
-
-    def _execute_sql(self, statement: str, *parameters: object) -> list[Row]:
-        self.operation.commit_sent_at = time.time()
-        rows = self.send_statement(statement, parameters)
-        self.operation.first_reply_at = self.operation.first_reply_at or time.time()
-        return rows
 
 
 @dataclass(frozen=True)
@@ -104,6 +105,8 @@ class TransactionKind:
     run: Callable[[TransactionBody], None]
     weight: int
     is_interactive: bool = False
+    timeouts: tuple[float, ...] = (0.08, 0.15, 0.3, 1.0)
+    max_pause_seconds: float = 0.01
 
 
 TRANSACTION_KINDS = (

@@ -28,7 +28,7 @@ from firmdb_audit.history import (
     StreamLog,
 )
 from firmdb_audit.sessions import Target, open_session
-from firmdb_audit.transactions import TRANSACTION_KINDS, TransactionBody
+from firmdb_audit.transactions import TransactionBody, TransactionKind
 
 ShouldStop: TypeAlias = Callable[[], bool]
 _Connection = TypeVar("_Connection")
@@ -43,6 +43,7 @@ _STREAM_READ_TIMEOUT_SECONDS = VALID_FOR_SECONDS / 4
 # Several requests, and more rows than a leader stores in one poll.
 _BURST_ROW_COUNT = 2000
 _SKIP_PREFIX = "skipped rules: "
+_FLOW_PROCEDURES = ("audit_report_window", "audit_run_step", "audit_shed", "audit_select_feeders")
 _FIRST_UPGRADED_EPISODE = 1_000_001
 _DISK_PROBE_INTERVAL_SECONDS = 0.01
 _MIN_DISK_STALL_SECONDS = 0.005
@@ -70,23 +71,25 @@ def retry_connection(connect: Callable[[], _Connection]) -> _Connection:
     return connect()
 
 
-def run_transactions(should_stop: ShouldStop, target: Target, site: int, name: str) -> History:
+def run_transactions(
+    should_stop: ShouldStop, target: Target, site: int, name: str, kinds: list[TransactionKind]
+) -> History:
     history = History()
     generator = random.Random(f"{target.seed}/{name}")
     session = retry_connection(
         lambda: open_session(target, site, use_gateway=name.startswith("pg"))
     )
     outcome_client = retry_connection(lambda: firmdb.Client(target.cluster_file, site=site))
-    weights = [kind.weight for kind in TRANSACTION_KINDS]
+    weights = [kind.weight for kind in kinds]
     resolutions: list[Future[None]] = []
     with ThreadPoolExecutor(max_workers=1) as resolver:
         while not should_stop():
-            (kind,) = generator.choices(TRANSACTION_KINDS, weights)
+            (kind,) = generator.choices(kinds, weights)
             operation = Operation(
                 f"{name}_{len(history.operations)}", kind.run.__name__, name, site
             )
             operation.criticality = generator.choice((0, 5, 10, 15))
-            operation.timeout = generator.choice((0.08, 0.15, 0.3, 1.0))
+            operation.timeout = generator.choice(kind.timeouts)
             history.operations.append(operation)
             with session.open_transaction(operation, kind.is_interactive) as execute:
                 operation.started_at = time.time()
@@ -94,11 +97,11 @@ def run_transactions(should_stop: ShouldStop, target: Target, site: int, name: s
                 if kind.is_interactive:
                     operation.commit_sent_at = time.time()
             operation.ended_at = time.time()
-            if operation.status == "outcome_unknown":
+            if operation.is_unresolved:
                 resolutions.append(
                     resolver.submit(resolve_outcome, should_stop, outcome_client, operation)
                 )
-            time.sleep(generator.uniform(0, 0.01))
+            time.sleep(generator.uniform(0, kind.max_pause_seconds))
     for resolution in resolutions:
         resolution.result()
     return history
@@ -108,8 +111,10 @@ def resolve_outcome(should_stop: ShouldStop, client: firmdb.Client, operation: O
     while not should_stop() and time.time() < operation.ended_at + _RESOLUTION_TIMEOUT_SECONDS:
         try:
             outcome = client.get_outcome(operation.transaction_id or "")
-            if outcome.status != "outcome_unknown":
+            if outcome.status != "outcome_unknown" and outcome.reason != "result_unavailable":
                 operation.resolution = outcome.status
+                if operation.meter_keys and outcome.result:
+                    operation.result_rows = list(outcome.result.rows)
                 return
             reason = outcome.reason
         except firmdb.Error as error:
@@ -281,18 +286,23 @@ def _convert_record(
     firing = silence = None
     event_time = record.event_time
     skipped_rules: tuple[str, ...] = ()
+    arguments: Row = ()
     if _SKIP_PREFIX in record.message:
         skipped_rules = tuple(
             (record.message.partition(_SKIP_PREFIX)[2] or record.rule).split(", ")
         )
         event_time = record.firing_reading.sampled_at if record.firing_reading else event_time
+    elif record.procedure in _FLOW_PROCEDURES:
+        arguments = record.arguments
+    elif record.procedure == "audit_write_child_entry":
+        pass  # check_recovery.py checks its row.
     elif record.reason == "retry_abandoned":
         pass  # It is no transaction, and the failure that it reports has its own record.
     elif record.procedure in ("audit_act", "audit_trigger_action"):
         firing = Firing._make(record.arguments)
     elif record.rule == "audit_expiry_once":
-        arguments: Row = record.arguments
-        _, sensor, sampled_at = arguments
+        silence_arguments: Row = record.arguments
+        _, sensor, sampled_at = silence_arguments
         silence = Silence(site, sensor, sampled_at.timestamp())
     elif record.parent_id:
         token = str(record.arguments[-1])
@@ -316,6 +326,7 @@ def _convert_record(
         event_time.timestamp(),
         time.time(),
         skipped_rules,
+        arguments,
     )
 
 

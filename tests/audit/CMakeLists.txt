@@ -1,5 +1,8 @@
 firmdb_add_python_test(audit.checker checker)
 firmdb_add_python_test(audit.feature_checker feature_checker)
+firmdb_add_python_test(audit.flow_checker flow_checker)
+firmdb_add_python_test(audit.meter_checker meter_checker)
+firmdb_add_python_test(audit.recovery_checker recovery_checker)
 firmdb_add_python_test(audit.worker_failure worker_failure)
 
 if(TARGET firmdb_local_cluster)

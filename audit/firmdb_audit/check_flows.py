@@ -1,0 +1,242 @@
+"""Checks the windows, history, delayed steps and retries of flows.sql.
+
+The models are written from docs/signals.md and docs/rules.md.
+"""
+
+import math
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import compress, pairwise, product
+from operator import attrgetter
+from statistics import fmean, linear_regression
+
+from firmdb_audit.check_transactions import CLOCK_TOLERANCE_SECONDS
+from firmdb_audit.history import (
+    ALL_FEEDER_COUNT,
+    SELECTED_FEEDER_COUNT,
+    STEP_DELAY_SECONDS,
+    STEP_PERIOD,
+    VALID_FOR_SECONDS,
+    WINDOW_PERIOD,
+    WINDOW_SECONDS,
+    FlowSample,
+    History,
+    Row,
+    StreamedOutcome,
+    Violation,
+)
+
+# Less than the resolution of a timestamp, and more than the error of its conversion to seconds.
+_ROUNDING_SECONDS = 5e-7
+_VALUE_TOLERANCE = 1e-6
+# A window with more unconfirmed samples has too many possible contents, and is not checked.
+_MAX_UNCONFIRMED_COUNT = 8
+# One outcome stands for the consecutive firings that overload skips.
+_MAX_SKIP_SECONDS = 1
+_LAST_STEP_DEPTH = len(STEP_DELAY_SECONDS)
+
+
+def _group_samples(history: History) -> defaultdict[int, list[FlowSample]]:
+    """A sample's number is its index in the list of its site."""
+    samples = defaultdict[int, list[FlowSample]](list)
+    for sample in history.flow_samples:
+        samples[sample.site].append(sample)
+    return samples
+
+
+def _group_outcomes(
+    history: History, procedure: str, argument_count: int
+) -> defaultdict[Row, list[StreamedOutcome]]:
+    """Group the transactions of `procedure` by their first `argument_count` arguments."""
+    outcomes = defaultdict[Row, list[StreamedOutcome]](list)
+    for outcome in history.list_outcomes():
+        if outcome.procedure == procedure and outcome.arguments and not outcome.is_abandonment:
+            outcomes[outcome.arguments[:argument_count]].append(outcome)
+    return outcomes
+
+
+def _list_skip_times(history: History, rule: str) -> defaultdict[int, list[float]]:
+    times = defaultdict[int, list[float]](list)
+    for outcome in history.list_outcomes():
+        if rule in outcome.skipped_rules:
+            times[outcome.site].append(outcome.event_time)
+    return times
+
+
+def _may_be_skipped(sample: FlowSample, skip_times: dict[int, list[float]]) -> bool:
+    ages = (sample.sampled_at - time for time in skip_times[sample.site])
+    return any(-_ROUNDING_SECONDS < age < _MAX_SKIP_SECONDS for age in ages)
+
+
+def _list_window_contents(samples: list[FlowSample], number: int) -> list[list[FlowSample]]:
+    """Return the possible stored samples, from one at or before the window's start to `number`."""
+    start = samples[number].sampled_at - WINDOW_SECONDS + _ROUNDING_SECONDS
+    first_index = max(0, bisect_right(samples, start, key=attrgetter("sampled_at")) - 1)
+    while first_index > 0 and not samples[first_index].is_accepted:
+        first_index -= 1
+    earlier = samples[first_index:number]
+    if sum(not sample.is_accepted for sample in earlier) > _MAX_UNCONFIRMED_COUNT:
+        return []
+    masks = product(*((True,) if sample.is_accepted else (True, False) for sample in earlier))
+    return [[*compress(earlier, mask), samples[number]] for mask in masks]
+
+
+def _compute_windows(stored: list[FlowSample]) -> list[Row | None]:
+    """Return the allowed arguments of audit_report_window. None stands for an unknown window."""
+    # Whole microseconds before the last sample.
+    times = [round(sample.sampled_at - stored[-1].sampled_at, 6) for sample in stored]
+    first_index = bisect_right(times, -WINDOW_SECONDS)
+    gaps = [later - earlier for earlier, later in pairwise(times)]
+    if first_index == 0 or max(gaps[first_index:], default=math.inf) > VALID_FOR_SECONDS:
+        return [None]
+    values = [sample.value for sample in stored[first_index:]]
+    integral = sum(
+        sample.value * (max(end, -WINDOW_SECONDS) - max(start, -WINDOW_SECONDS))
+        for sample, (start, end) in zip(stored, pairwise(times), strict=False)
+    )
+    slope = linear_regression(times[first_index:], values).slope
+    windows = (fmean(values), min(values), max(values), slope, integral)
+    # The manual does not say whether a gap that only ends within the window counts.
+    return [windows, None] if gaps[first_index - 1] > VALID_FOR_SECONDS else [windows]
+
+
+def _is_close(expected: Row, actual: Row) -> bool:
+    return all(
+        value is not None
+        and math.isclose(model, value, rel_tol=_VALUE_TOLERANCE, abs_tol=_VALUE_TOLERANCE)
+        for model, value in zip(expected, actual, strict=True)
+    )
+
+
+def check_windows(history: History) -> Iterator[Violation]:
+    firings = _group_outcomes(history, "audit_report_window", 2)
+    skip_times = _list_skip_times(history, "audit_window")
+    complete_sites = history.list_complete_sites("outcomes")
+    for site, samples in _group_samples(history).items():
+        for sample in samples[::WINDOW_PERIOD]:
+            contents = _list_window_contents(samples, sample.number)
+            allowed = [windows for stored in contents for windows in _compute_windows(stored)]
+            positive = [windows for windows in allowed if windows and windows[0] > 0]
+            outcomes = firings[site, sample.number]
+            description = f"{sample} fired {outcomes}; the model allows {allowed[:3]}"
+            start = sample.sampled_at - WINDOW_SECONDS - VALID_FOR_SECONDS
+            if len(outcomes) > 1:
+                yield Violation("P4.wrong_firing_count", description)
+            elif history.get_clock_step([site], start, sample.answered_at):
+                continue  # The window then has the samples' ages, which differ from their times.
+            elif outcomes and allowed:
+                if not any(_is_close(windows, outcomes[0].arguments[2:]) for windows in positive):
+                    yield Violation("window.wrong_value", description)
+            elif (
+                sample.is_accepted
+                and site in complete_sites
+                and len(allowed) == len(positive) > 0
+                and not _may_be_skipped(sample, skip_times)
+            ):
+                yield Violation("window.missing_firing", description)
+
+
+def check_history_reads(history: History) -> Iterator[Violation]:
+    """A query has every accepted sample of its range up to the latest one, which was fresh."""
+    samples_by_site = _group_samples(history)
+    for operation in history.list_committed():
+        if operation.history_range is None:
+            continue
+        site, start, end = operation.history_range
+        rows = operation.result_rows or []
+        samples = samples_by_site[int(site)]
+        in_range = [sample for sample in samples if start < sample.sampled_at <= end]
+        returned_rows = set(rows)
+        returned = [each for each in in_range if (each.number, each.value) in returned_rows]
+        fresh_after = operation.started_at - VALID_FOR_SECONDS - CLOCK_TOLERANCE_SECONDS
+        complete_until = max([fresh_after, *(sample.sampled_at for sample in returned)])
+        required = {each for each in in_range if each.sampled_at <= complete_until}
+        if rows != [(sample.number, sample.value) for sample in returned]:
+            yield Violation("history.wrong_rows", str(operation))
+        elif missing := [each for each in required.difference(returned) if each.is_accepted]:
+            description = f"{len(missing)} samples, from {min(missing)}: {operation}"
+            yield Violation("history.omitted_sample", description)
+
+
+def _check_step_times(history: History) -> Iterator[Violation]:
+    samples = _group_samples(history)
+    for (site, number, depth), outcomes in _group_outcomes(history, "audit_run_step", 3).items():
+        sampled_at = samples[site][number].sampled_at
+        delays = STEP_DELAY_SECONDS[-1:] if number % STEP_PERIOD else STEP_DELAY_SECONDS[:depth]
+        due_at = sampled_at + sum(delays)
+        for outcome in (outcome for outcome in outcomes if outcome.status == "committed"):
+            # A step that is handed over keeps the time that it had left by its sender's clock.
+            if history.get_clock_step(list(samples), sampled_at, outcome.received_at):
+                continue
+            if abs(outcome.event_time - due_at) > 2 * _ROUNDING_SECONDS:
+                yield Violation("step.wrong_event_time", f"expected {due_at}: {outcome}")
+            if outcome.received_at < due_at - CLOCK_TOLERANCE_SECONDS:
+                yield Violation("step.early", f"due at {due_at}: {outcome}")
+
+
+def check_steps(history: History) -> Iterator[Violation]:
+    """A step runs at most once and only after its parent's commit, and has an outcome."""
+    rows = history.get_final_rows("audit_step")
+    write_counts = Counter(row[2:5] for row in rows)
+    written_ids = {row[1] for row in rows}
+    due_steps = {(site, number, depth + 1) for site, number, depth in write_counts}
+    for step, count in write_counts.items():
+        if count > 1:
+            yield Violation("step.repeated", f"(site, number, depth) {step} wrote {count} times")
+        if step[2] > 0 and step[1] % STEP_PERIOD == 0 and step not in due_steps:
+            yield Violation("P4.child_without_parent", f"step (site, number, depth) {step}")
+    outcomes = _group_outcomes(history, "audit_run_step", 3)
+    for outcome in (outcome for group in outcomes.values() for outcome in group):
+        if (outcome.status == "committed") != (outcome.transaction_id in written_ids):
+            yield Violation("P4.wrong_outcome", str(outcome))
+    yield from _check_step_times(history)
+    skip_times = _list_skip_times(history, "audit_delayed_action")
+    due_steps.update(
+        (sample.site, sample.number, _LAST_STEP_DEPTH)
+        for sample in history.flow_samples
+        if sample.is_accepted
+        and sample.number % STEP_PERIOD == 1
+        and not _may_be_skipped(sample, skip_times)
+    )
+    if not any(stream.missed_count for stream in history.streams if stream.kind == "outcomes"):
+        for step in sorted(due_steps):
+            if step[2] <= _LAST_STEP_DEPTH and not outcomes[step]:
+                yield Violation("step.missing_outcome", f"(site, number, depth) {step}")
+
+
+def check_retries(history: History) -> Iterator[Violation]:
+    """The first write fixes an episode's keys. Each writes once, or is reported as abandoned."""
+    episodes = defaultdict[Row, list[tuple[int, int]]](list)
+    for _, _, site, episode, feeder, number in history.get_final_rows("audit_shedding"):
+        episodes[site, episode].append((number, feeder))
+    report_counts = Counter(
+        (outcome.site, outcome.arguments[0])
+        for outcome in history.list_outcomes()
+        if outcome.is_abandonment and outcome.procedure == "audit_shed"
+    )
+    last_episodes = {
+        sample.site: sample.episode for sample in history.flow_samples if sample.episode
+    }
+    complete_sites = history.list_complete_sites("outcomes")
+    for (site, episode), writes in episodes.items():
+        first_number = min(writes)[0]
+        selected = {
+            (first_number + rank) % ALL_FEEDER_COUNT for rank in range(SELECTED_FEEDER_COUNT)
+        }
+        write_counts = Counter(feeder for _, feeder in writes)
+        description = f"episode {episode} of site {site} wrote (number, feeder) {sorted(writes)}"
+        if max(write_counts.values()) > 1:
+            yield Violation("retry.repeated_key", description)
+        if not selected.issuperset(write_counts):
+            yield Violation("retry.key_not_fixed", description)
+        for feeder in selected:
+            report_count = report_counts[site, f"{episode}/{feeder}"]
+            is_written = feeder in write_counts
+            if report_count + is_written > 1:
+                description = f"{description}; feeder {feeder} has {report_count} reports"
+                yield Violation("retry.wrong_abandonment", description)
+            # The feed can stop before its last episode ends.
+            has_ended = site in complete_sites and episode < last_episodes[site]
+            if has_ended and not report_count and not is_written:
+                yield Violation("retry.unreported_failure", f"{description}, but not {feeder}")
