@@ -112,6 +112,7 @@ def _is_close(expected: Row, actual: Row) -> bool:
 def check_windows(history: History) -> Iterator[Violation]:
     firings = _group_outcomes(history, "audit_report_window", 2)
     skip_times = _list_skip_times(history, "audit_window")
+    recovery_time = history.get_recovery_time()
     complete_sites = history.list_complete_sites("outcomes")
     for site, samples in _group_samples(history).items():
         for sample in samples[::WINDOW_PERIOD]:
@@ -123,6 +124,8 @@ def check_windows(history: History) -> Iterator[Violation]:
             start = sample.sampled_at - WINDOW_SECONDS - VALID_FOR_SECONDS
             if len(outcomes) > 1:
                 yield Violation("P4.wrong_firing_count", description)
+            elif start < recovery_time:
+                continue
             elif history.get_clock_step([site], start, sample.answered_at):
                 continue  # The window then has the samples' ages, which differ from their times.
             elif outcomes and allowed:
@@ -140,6 +143,7 @@ def check_windows(history: History) -> Iterator[Violation]:
 def check_history_reads(history: History) -> Iterator[Violation]:
     """A query has every accepted sample of its range up to the latest one, which was fresh."""
     samples_by_site = _group_samples(history)
+    recovery_time = history.get_recovery_time()
     for operation in history.list_committed():
         if operation.history_range is None:
             continue
@@ -151,7 +155,7 @@ def check_history_reads(history: History) -> Iterator[Violation]:
         returned = [each for each in in_range if (each.number, each.value) in returned_rows]
         fresh_after = operation.started_at - VALID_FOR_SECONDS - CLOCK_TOLERANCE_SECONDS
         complete_until = max([fresh_after, *(sample.sampled_at for sample in returned)])
-        required = {each for each in in_range if each.sampled_at <= complete_until}
+        required = {each for each in in_range if recovery_time < each.sampled_at <= complete_until}
         if rows != [(sample.number, sample.value) for sample in returned]:
             yield Violation("history.wrong_rows", str(operation))
         elif missing := [each for each in required.difference(returned) if each.is_accepted]:
@@ -180,15 +184,20 @@ def check_steps(history: History) -> Iterator[Violation]:
     rows = history.get_final_rows("audit_step")
     write_counts = Counter(row[2:5] for row in rows)
     written_ids = {row[1] for row in rows}
+    recovery_time = history.get_recovery_time()
+    early_samples = {each[:2] for each in history.flow_samples if each.sampled_at < recovery_time}
     due_steps = {(site, number, depth + 1) for site, number, depth in write_counts}
     for step, count in write_counts.items():
         if count > 1:
             yield Violation("step.repeated", f"(site, number, depth) {step} wrote {count} times")
-        if step[2] > 0 and step[1] % STEP_PERIOD == 0 and step not in due_steps:
+        has_parent = step[2] > 0 and step[1] % STEP_PERIOD == 0
+        if has_parent and step not in due_steps and step[:2] not in early_samples:
             yield Violation("P4.child_without_parent", f"step (site, number, depth) {step}")
     outcomes = _group_outcomes(history, "audit_run_step", 3)
     for outcome in (outcome for group in outcomes.values() for outcome in group):
-        if (outcome.status == "committed") != (outcome.transaction_id in written_ids):
+        is_written = outcome.transaction_id in written_ids
+        may_be_lost = outcome.arguments[:2] in early_samples and not is_written
+        if (outcome.status == "committed") != is_written and not may_be_lost:
             yield Violation("P4.wrong_outcome", str(outcome))
     yield from _check_step_times(history)
     skip_times = _list_skip_times(history, "audit_delayed_action")
@@ -201,8 +210,30 @@ def check_steps(history: History) -> Iterator[Violation]:
     )
     if not any(stream.missed_count for stream in history.streams if stream.kind == "outcomes"):
         for step in sorted(due_steps):
-            if step[2] <= _LAST_STEP_DEPTH and not outcomes[step]:
+            if step[2] <= _LAST_STEP_DEPTH and not outcomes[step] and step[:2] not in early_samples:
                 yield Violation("step.missing_outcome", f"(site, number, depth) {step}")
+
+
+def _list_early_episodes(history: History) -> set[tuple[int, int]]:
+    """Return the site and number of each episode that a recovery may have interrupted."""
+    recovery_time = history.get_recovery_time()
+    samples = (sample for sample in history.flow_samples if sample.sampled_at < recovery_time)
+    return {(sample.site, sample.episode) for sample in samples}
+
+
+def check_episode_firings(history: History) -> Iterator[Violation]:
+    """No earlier episode, whatever became of its keys, keeps a later one from firing."""
+    firings = _group_outcomes(history, "audit_select_feeders", 2)
+    skip_times = _list_skip_times(history, "audit_shedding")
+    complete_sites = history.list_complete_sites("outcomes")
+    episodes = {
+        (sample.site, sample.episode)
+        for sample in history.flow_samples
+        if sample.is_accepted and sample.episode and not _may_be_skipped(sample, skip_times)
+    }
+    for episode in sorted(episodes - _list_early_episodes(history)):
+        if episode[0] in complete_sites and not firings[episode]:
+            yield Violation("retry.missing_firing", f"(site, episode) {episode}")
 
 
 def check_retries(history: History) -> Iterator[Violation]:
@@ -219,7 +250,10 @@ def check_retries(history: History) -> Iterator[Violation]:
         sample.site: sample.episode for sample in history.flow_samples if sample.episode
     }
     complete_sites = history.list_complete_sites("outcomes")
+    early_episodes = _list_early_episodes(history)
     for (site, episode), writes in episodes.items():
+        if (site, episode) in early_episodes:
+            continue
         first_number = min(writes)[0]
         selected = {
             (first_number + rank) % ALL_FEEDER_COUNT for rank in range(SELECTED_FEEDER_COUNT)

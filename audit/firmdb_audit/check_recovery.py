@@ -53,6 +53,12 @@ def _check_operation(
         yield Violation("recovery.false_report", description)
     elif missing_sites and (entries or status == "committed"):
         yield from _check_missing_entries(recovery, operation, missing_sites, bool(entries), line)
+    # Until a surviving site has contacted them, the new nodes act as a cluster without definitions.
+    is_at_new_node = (
+        operation.home_site == recovery.site and operation.started_at < recovery.ended_at
+    )
+    if operation.reason == "invalid_request" and not is_at_new_node:
+        yield Violation("audit.invalid_request", description)
     if status == "outcome_unknown" and operation.home_site != recovery.site:
         yield Violation("P2.unresolved_outcome", description)
 

@@ -4,6 +4,7 @@ import math
 import random
 import time
 import warnings
+from collections import Counter
 from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any
@@ -26,6 +27,7 @@ from firmdb_audit.history import (
     StreamedChange,
 )
 from firmdb_audit.sessions import NativeSession, Target
+from firmdb_audit.worker_group import Job
 from firmdb_audit.workers import ShouldStop, apply_script, retry_connection
 
 # Within the limit on the size of the added columns' defaults.
@@ -62,12 +64,13 @@ def publish_signal(should_stop: ShouldStop, target: Target, site: int) -> Histor
     return History(samples=samples)
 
 
-def publish_flow(should_stop: ShouldStop, target: Target, site: int) -> History:
+def publish_flow(should_stop: ShouldStop, target: Target, site: int, first_number: int) -> History:
     """Publish more often than once in a round trip between two sites."""
     samples: list[FlowSample] = []
-    generator = random.Random(f"{target.seed}/flow{site}")
+    generator = random.Random(f"{target.seed}/flow{site}/{first_number}")
     client = _connect_client(target, site)
-    accepted_count = 0
+    # Each earlier feed has had fewer cycles than samples.
+    accepted_count = first_number * _FLOW_CYCLE_LENGTH
     while not should_stop():
         is_accepted = not samples or samples[-1].is_accepted
         time.sleep(generator.uniform(0, 0.008) if is_accepted else 0.05)
@@ -75,7 +78,7 @@ def publish_flow(should_stop: ShouldStop, target: Target, site: int) -> History:
             time.sleep(generator.uniform(0.5, 1.5) * VALID_FOR_SECONDS)
         cycle, index = divmod(accepted_count, _FLOW_CYCLE_LENGTH)
         episode = 0 if index < _NORMAL_FLOW_SAMPLE_COUNT else cycle + 1
-        values = (len(samples), generator.uniform(-95, 100), episode)
+        values = (first_number + len(samples), generator.uniform(-95, 100), episode)
         now = datetime.now(UTC)
         rows = [(site, sensor, *values, now) for sensor in range(_FLOW_SENSOR_COUNT)]
         is_accepted = False
@@ -84,6 +87,12 @@ def publish_flow(should_stop: ShouldStop, target: Target, site: int) -> History:
         samples.append(FlowSample(site, *values, now.timestamp(), time.time(), is_accepted))
         accepted_count += is_accepted
     return History(flow_samples=samples)
+
+
+def list_flow_jobs(target: Target, history: History) -> list[Job]:
+    """The feeds continue the sample numbers of `history`."""
+    counts = Counter(sample.site for sample in history.flow_samples)
+    return [(publish_flow, target, site, counts[site]) for site in range(target.site_count)]
 
 
 def toggle_arming(should_stop: ShouldStop, target: Target, site: int) -> History:

@@ -382,6 +382,10 @@ class History:
         )
         return max(steps, default=0.0)
 
+    def get_recovery_time(self) -> float:
+        """Return the time before which a recovered site may have lost samples and firings."""
+        return max((recovery.ended_at for recovery in self.recoveries), default=-math.inf)
+
     def list_all_operations(self) -> list[Operation]:
         return [
             each for recovery in self.recoveries for each in recovery.operations

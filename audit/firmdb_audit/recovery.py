@@ -6,7 +6,8 @@ from collections.abc import Callable
 
 import firmdb
 from firmdb_audit.faults import FaultInjector
-from firmdb_audit.history import History, Operation, Recovery
+from firmdb_audit.feature_workers import list_flow_jobs
+from firmdb_audit.history import History, Operation
 from firmdb_audit.sessions import NativeSession, Target
 from firmdb_audit.worker_group import Job, WorkerGroup
 from firmdb_audit.workers import ShouldStop, resolve_outcome, retry_connection
@@ -44,21 +45,23 @@ def _start_timer(seconds: float) -> Callable[[], bool]:
 
 
 def record_recovery(
-    injector: FaultInjector, target: Target, source: str, faults: list[str], index: int
-) -> Recovery:
-    """Inject `faults`, and then recover a random site from `source`. `index` numbers the tokens."""
+    injector: FaultInjector, target: Target, source: str, faults: list[str], history: History
+) -> None:
+    """Inject `faults`, and then recover a random site from `source`."""
     jobs: list[Job] = [
-        (write_entries, target, site, f"recovery{index}_{site}_{client}")
+        (write_entries, target, site, f"recovery{len(history.recoveries)}_{site}_{client}")
         for site in range(target.site_count)
         for client in range(_CLIENTS_PER_SITE)
     ]
     records = History()
-    with WorkerGroup(jobs) as writers:
+    with WorkerGroup(jobs + list_flow_jobs(target, history)) as writers:
         for kind in faults:
             injector.inject_fault(kind)
         recovery = injector.recover_site(source)
         time.sleep(_LOAD_SECONDS_AFTER_RECOVERY)
         writers.collect_records(records)
+    history.recoveries.append(recovery)
+    history.flow_samples += records.flow_samples
     recovery.operations = records.operations
     clients = [firmdb.Client(target.cluster_file, site=site) for site in range(target.site_count)]
     for operation in recovery.operations:
@@ -67,4 +70,3 @@ def record_recovery(
             timeout = 0.01 if operation.home_site == recovery.site else _RESOLUTION_SECONDS
             resolve_outcome(_start_timer(timeout), clients[operation.home_site], operation)
     recovery.entries = list(clients[0].scan_table("audit_entry"))
-    return recovery

@@ -29,6 +29,7 @@ _SAFETY_CHECKS = (
     check_flows.check_windows,
     check_flows.check_history_reads,
     check_flows.check_steps,
+    check_flows.check_episode_firings,
     check_flows.check_retries,
     check_recovery.check_recoveries,
     check_rules.check_rule_effects,
@@ -69,7 +70,7 @@ def find_violations(history: History) -> list[Violation]:
     ]
     violations += [
         Violation("audit.invalid_request", str(operation))
-        for operation in history.list_all_operations()
+        for operation in history.operations
         if operation.reason == "invalid_request"
         # The build that --upgrade-to starts from may lack is_reachable().
         and (

@@ -129,9 +129,9 @@ def _record_recoveries(
     kinds = [kind for kind in options.faults if kind not in _WRITING_FAULTS]
     target = replace(target, seed=generator.getrandbits(32))
     injector = FaultInjector(cluster, target, history, options.list_programs())
-    for index, source in enumerate(options.recovery_sources):
+    for source in options.recovery_sources:
         faults = generator.sample(kinds, min(len(kinds), _FAULT_COUNT_BEFORE_RECOVERY))
-        history.recoveries.append(record_recovery(injector, target, source, faults, index))
+        record_recovery(injector, target, source, faults, history)
 
 
 def _inject_faults(injector: FaultInjector, options: RunOptions, groups: list[WorkerGroup]) -> None:
@@ -157,7 +157,7 @@ def _record_until_idle(
         observer_jobs.append((workers.probe_disk, target.cluster_file.parent))
     with WorkerGroup(observer_jobs) as observers:
         with WorkerGroup(
-            _list_client_jobs(target, options) + _list_feature_jobs(target, options)
+            _list_client_jobs(target, options) + _list_feature_jobs(target, options, history)
         ) as clients:
             with run_storm(options.server, target.cluster_file, options.storm_arguments, history):
                 _inject_faults(injector, options, [clients, observers])
@@ -300,7 +300,7 @@ def _list_client_jobs(target: Target, options: RunOptions) -> list[Job]:
     return jobs
 
 
-def _list_feature_jobs(target: Target, options: RunOptions) -> list[Job]:
+def _list_feature_jobs(target: Target, options: RunOptions, history: History) -> list[Job]:
     if not options.has_feature_workers():
         return []
     return [
@@ -308,11 +308,8 @@ def _list_feature_jobs(target: Target, options: RunOptions) -> list[Job]:
         (feature_workers.alter_tables, target),
         (feature_workers.follow_cursors, target, _get_subscriber_role(options)),
         (workers.run_transactions, target, target.seed % target.site_count, "wide", [*WIDE_KINDS]),
-        *(
-            (publish, target, site)
-            for publish in (feature_workers.publish_signal, feature_workers.publish_flow)
-            for site in range(target.site_count)
-        ),
+        *((feature_workers.publish_signal, target, site) for site in range(target.site_count)),
+        *feature_workers.list_flow_jobs(target, history),
     ]
 
 

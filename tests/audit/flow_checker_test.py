@@ -9,6 +9,7 @@ CHECKS = (
     check_flows.check_windows,
     check_flows.check_history_reads,
     check_flows.check_steps,
+    check_flows.check_episode_firings,
     check_flows.check_retries,
 )
 
@@ -26,6 +27,8 @@ class FlowTest(unittest.TestCase):
         self.step_rows = [(0, step.transaction_id, *step.arguments, None) for step in self.steps]
         # The first write, at sample 3, fixes the feeders 3, 4 and 0.
         self.sheddings = [(0, "a", 0, 1, 3, 3), (0, "b", 0, 1, 0, 5)]
+        for episode, number in ((1, 0), (2, 8)):
+            self.firing = self.add_outcome("audit_select_feeders", 0, 0, episode, number)
         self.report = self.add_abandonment("1/4")
         self.read = Operation("", "read_flow_history", started_at=0.9, history_range=(0, 0.2, 1.0))
         self.read.result_rows = [(number, number) for number in range(3, 8)]
@@ -118,6 +121,10 @@ class FlowTest(unittest.TestCase):
     def test_delays_do_not_add_up(self):
         self.steps[2].event_time += 0.001
         self.assert_violations("step.wrong_event_time")
+
+    def test_episode_does_not_fire(self):
+        self.outcomes.remove(self.firing)
+        self.assert_violations("retry.missing_firing")
 
     def test_key_writes_twice(self):
         self.sheddings.append((0, "c", 0, 1, 3, 6))
