@@ -4,9 +4,9 @@ The change stream claims an order of each row's versions. A transaction's model 
 versions before it into those that it wrote. check_transactions.py searches that order for cycles.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 from typing import NamedTuple, TypeAlias
 
 from firmdb_audit.history import (
@@ -21,6 +21,9 @@ from firmdb_audit.history import (
 
 _Key: TypeAlias = tuple[int, int]
 _WIDE_KINDS = ("increment_stage", "assign_stage")
+_THRESHOLDS = {"total": 0, "energy": 80}
+# docs/transactions.md: other clients may not see a commit for this long.
+_REAL_TIME_ORDER_SECONDS = 0.15
 # Only wide updates write this row.
 _COLD_KEY = (0, HOT_METER_COUNT)
 
@@ -150,6 +153,61 @@ def check_meter_writes(history: History) -> Iterator[Violation]:
             yield from _check_effect(operation, writes)
     for token, writes in writes_by_token.items():
         yield Violation("P1.partial_or_repeated_write", f"no client sent {token}: {writes[0]}")
+
+
+def _could_overdraw(
+    transfer: Operation, meters: list[Meter], operations: dict[str, Operation]
+) -> bool:
+    """Whether a version that was too low could be the latest one during `transfer`."""
+    for meter, successor in zip_longest(meters, meters[1:]):
+        if meter.energy >= transfer.amount:
+            continue
+        writer = operations.get(meter.token)
+        overwriter = operations.get(successor.token) if successor else None
+        is_overwritten = (
+            overwriter is not None
+            and overwriter.status == "committed"
+            and overwriter.ended_at < transfer.started_at - _REAL_TIME_ORDER_SECONDS
+        )
+        if not is_overwritten and (writer is None or writer.started_at < transfer.ended_at):
+            return True
+    return False
+
+
+def check_meter_errors(history: History) -> Iterator[Violation]:
+    """The only error that the data can cause is that of a transfer that exceeds its source."""
+    versions = _list_versions(history)
+    operations = {each.token: each for each in history.operations if each.kind in _MODELS}
+    for operation in operations.values():
+        if operation.reason == "constraint_violation" and operation.kind == "transfer_energy":
+            meters = versions.get(operation.meter_keys[0])
+            if meters and not _could_overdraw(operation, meters, operations):
+                yield Violation("P3.false_error", str(operation))
+        elif operation.reason in ("constraint_violation", "data_error", "duplicate_key"):
+            yield Violation("P3.false_error", str(operation))
+
+
+def check_meter_rules(history: History) -> Iterator[Violation]:
+    """A committed write fires a rule exactly if it crosses that rule's threshold."""
+    if not history.has_meter_rules or not (versions := _list_versions(history)):
+        return
+    crossings = {
+        (*after[:3], column)
+        for key, meters in versions.items()
+        for before, after in pairwise(meters if key[1] < HOT_METER_COUNT else ())
+        for column, threshold in _THRESHOLDS.items()
+        if getattr(before, column) < threshold <= getattr(after, column)
+    }
+    outcomes = [
+        each for each in history.list_outcomes() if each.procedure == "audit_report_crossing"
+    ]
+    commit_counts = Counter(each.arguments for each in outcomes if each.status == "committed")
+    for crossing, count in commit_counts.items():
+        if count > (crossing in crossings):
+            yield Violation("P4.wrong_firing_count", f"{crossing} committed {count} children")
+    if not any(stream.missed_count for stream in history.streams):
+        for crossing in crossings.difference(outcome.arguments for outcome in outcomes):
+            yield Violation("P4.missing_outcome", f"{crossing} has no child")
 
 
 def _list_read_versions(operation: Operation, versions: dict[_Key, list[Meter]]) -> list[Meter]:

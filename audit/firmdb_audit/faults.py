@@ -297,10 +297,11 @@ class FaultInjector:
                 for node in nodes:
                     shutil.rmtree(self._get_directory(node))
                 self._sleep_randomly()
-            other_site = (site + 1) % len(self._sites)
+            # Only a minority of the new nodes may fail: see docs/known-issues.md#outages.
+            faulty_sites = [(site + 1) % len(self._sites), *[site] * (self._replica_count > 1)]
             self._shard_index = 0
             arguments = ("site", "recover", str(site), "--from", source, *paths, "--accept-loss")
-            report = self._run_under_fault(self._generator.choice((site, other_site)), *arguments)
+            report = self._run_under_fault(self._generator.choice(faulty_sites), *arguments)
         return Recovery(site, source, source_taken_at, self._fault.ended_at, report)
 
     def kill_cluster_during_recovery(self) -> None:

@@ -211,7 +211,7 @@ class StreamedOutcome:
     received_at: float = field(default=0.0, compare=False)
     # The rules that overload made the site skip for the sample at `event_time`.
     skipped_rules: tuple[str, ...] = ()
-    # Replaces `token` for a transaction of flows.sql. The first is the site of the sensor.
+    # Replaces `token` for a transaction of flows.sql or meters.sql. The first is a site.
     arguments: Row = ()
 
     def get_identity(self) -> Row:
@@ -325,6 +325,7 @@ class History:
     recoveries: list[Recovery] = field(default_factory=list)
     # Two subscriptions can number the records of these sites differently.
     sharded_sites: list[int] = field(default_factory=list)
+    has_meter_rules: bool = False
     arming_windows: list[ArmingWindow] = field(default_factory=list)
     added_columns: list[AddedColumn] = field(default_factory=list)
     # Transactions during which ALTER TABLE shortened their reading's `valid_for`.

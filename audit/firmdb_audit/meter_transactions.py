@@ -103,11 +103,17 @@ def read_flow_history(body: TransactionBody) -> None:
     )
 
 
-METER_KINDS = (
+# These read no row, so many of them can be undecided on one meter.
+INTENT_KINDS = (
     TransactionKind(increment_meter, 10),
     TransactionKind(increment_totals, 15),
     TransactionKind(transfer_energy, 15),
-    TransactionKind(raise_levels, 15),
+    TransactionKind(raise_levels, 10),
+)
+METER_KINDS = (
+    *INTENT_KINDS,
+    TransactionKind(increment_totals, 2, is_interactive=True),
+    TransactionKind(raise_levels, 2, is_interactive=True),
     TransactionKind(swap_stages, 4),
     TransactionKind(store_sample, 10),
     TransactionKind(read_meters, 8),

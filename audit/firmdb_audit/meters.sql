@@ -67,4 +67,20 @@ BEGIN
     WHERE site = q_site AND id = q_id;
 END $$;
 
+CREATE PROCEDURE audit_report_crossing(p_site integer, p_id integer, p_token text, p_column text)
+LANGUAGE plpgsql AS $$
+BEGIN
+    NULL;
+END $$;
+
+-- A writer predicts these conditions. They change its path, so half of the runs drop them.
+CREATE RULE audit_total_crossing AS ON UPDATE TO audit_meter
+WHERE NEW.id < HOT_METER_COUNT AND NEW.total >= 0 AND OLD.total < 0
+DO ALSO SELECT trigger_transaction(audit_report_crossing(NEW.site, NEW.id, NEW.token, 'total'));
+
+CREATE RULE audit_energy_crossing AS ON UPDATE TO audit_meter
+WHERE NEW.id < HOT_METER_COUNT AND NEW.energy >= 80 AND OLD.energy < 80
+DO ALSO SELECT trigger_transaction(audit_report_crossing(NEW.site, NEW.id, NEW.token, 'energy'));
+
 GRANT SELECT ON audit_meter TO audit_subscriber;
+GRANT EXECUTE ON PROCEDURE audit_report_crossing TO audit_subscriber;

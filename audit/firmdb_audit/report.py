@@ -26,6 +26,8 @@ _SAFETY_CHECKS = (
     check_transactions.check_commit_times,
     check_meters.check_meter_writes,
     check_meters.check_meter_reads,
+    check_meters.check_meter_errors,
+    check_meters.check_meter_rules,
     check_flows.check_windows,
     check_flows.check_history_reads,
     check_flows.check_steps,
@@ -140,7 +142,13 @@ def _list_flow_results(history: History) -> list[tuple[str, str]]:
 
 
 def _print_coverage(history: History) -> None:
-    rows = [(operation.kind, operation.status) for operation in history.list_all_operations()]
+    rows = [
+        (
+            each.kind,
+            each.reason or each.status if each.status in ("aborted", "refused") else each.status,
+        )
+        for each in history.list_all_operations()
+    ]
     rows += [
         ("late results", operation.resolution or "unresolved")
         for operation in history.operations

@@ -16,7 +16,7 @@ from firmdb_audit.administration import install_program
 from firmdb_audit.cpus import CpuAssignment, use_cpus
 from firmdb_audit.faults import FaultInjector
 from firmdb_audit.history import EVENT_LOG_CRITICALITY, STREAMED_TABLES, History, StreamLog
-from firmdb_audit.meter_transactions import METER_KINDS, WIDE_KINDS
+from firmdb_audit.meter_transactions import INTENT_KINDS, METER_KINDS, WIDE_KINDS
 from firmdb_audit.recovery import record_recovery
 from firmdb_audit.sessions import Gateway, Target, get_server_link
 from firmdb_audit.storm import run_storm
@@ -75,7 +75,7 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
     """
     cluster_file = directory / "cluster.toml"
     cluster_file.write_text(_format_cluster_file(options))
-    history = History()
+    history = History(has_meter_rules=seed % 2 == 1)
     history.sharded_sites = [site for site, count in enumerate(options.shard_counts) if count > 1]
     with ExitStack() as stack:
         stack.enter_context(use_cpus(options.cpus.client_cpus))
@@ -87,6 +87,8 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
         _record_recoveries(cluster, target, options, history)
         with firmdb.Client(cluster_file, request_timeout=60) as client:
             schema.insert_initial_rows(client, options.has_feature_workers())
+            if options.has_feature_workers() and not history.has_meter_rules:
+                schema.drop_meter_rules(client)
         if options.upgraded_build is None:
             _record_until_idle(cluster, target, options, history)
             _read_feature_state(target, options, history)
@@ -309,6 +311,10 @@ def _list_feature_jobs(target: Target, options: RunOptions, history: History) ->
         (feature_workers.follow_cursors, target, _get_subscriber_role(options)),
         (workers.run_transactions, target, target.seed % target.site_count, "wide", [*WIDE_KINDS]),
         *((feature_workers.publish_signal, target, site) for site in range(target.site_count)),
+        *(
+            (workers.run_concurrent_transactions, target, site, f"meter{site}", [*INTENT_KINDS])
+            for site in range(target.site_count)
+        ),
         *feature_workers.list_flow_jobs(target, history),
     ]
 

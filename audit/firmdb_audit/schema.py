@@ -41,6 +41,11 @@ def create_definitions(client: firmdb.Client, has_features: bool, has_shards: bo
     client.apply_definitions(re.sub("|".join(values), lambda match: values[match[0]], script))
 
 
+def drop_meter_rules(client: firmdb.Client) -> None:
+    rules = ("audit_total_crossing", "audit_energy_crossing")
+    client.apply_definitions("".join(f"DROP RULE {rule} ON audit_meter;" for rule in rules))
+
+
 def insert_initial_rows(client: firmdb.Client, has_features: bool) -> None:
     for site in range(client.site_count):
         next_site = (site + 1) % client.site_count

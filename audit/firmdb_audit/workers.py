@@ -43,7 +43,15 @@ _STREAM_READ_TIMEOUT_SECONDS = VALID_FOR_SECONDS / 4
 # Several requests, and more rows than a leader stores in one poll.
 _BURST_ROW_COUNT = 2000
 _SKIP_PREFIX = "skipped rules: "
-_FLOW_PROCEDURES = ("audit_report_window", "audit_run_step", "audit_shed", "audit_select_feeders")
+_CONCURRENT_CLIENT_COUNT = 3
+# Their outcomes keep their arguments.
+_RECORDED_PROCEDURES = (
+    "audit_report_crossing",
+    "audit_report_window",
+    "audit_run_step",
+    "audit_shed",
+    "audit_select_feeders",
+)
 _FIRST_UPGRADED_EPISODE = 1_000_001
 _DISK_PROBE_INTERVAL_SECONDS = 0.01
 _MIN_DISK_STALL_SECONDS = 0.005
@@ -104,6 +112,21 @@ def run_transactions(
             time.sleep(generator.uniform(0, kind.max_pause_seconds))
     for resolution in resolutions:
         resolution.result()
+    return history
+
+
+def run_concurrent_transactions(
+    should_stop: ShouldStop, target: Target, site: int, name: str, kinds: list[TransactionKind]
+) -> History:
+    """Run several C++ clients in one process."""
+    history = History()
+    with ThreadPoolExecutor(_CONCURRENT_CLIENT_COUNT) as executor:
+        results = [
+            executor.submit(run_transactions, should_stop, target, site, f"{name}_{index}", kinds)
+            for index in range(_CONCURRENT_CLIENT_COUNT)
+        ]
+    for result in results:
+        history.add_records(result.result())
     return history
 
 
@@ -292,7 +315,7 @@ def _convert_record(
             (record.message.partition(_SKIP_PREFIX)[2] or record.rule).split(", ")
         )
         event_time = record.firing_reading.sampled_at if record.firing_reading else event_time
-    elif record.procedure in _FLOW_PROCEDURES:
+    elif record.procedure in _RECORDED_PROCEDURES:
         arguments = record.arguments
     elif record.procedure == "audit_write_child_entry":
         pass  # check_recovery.py checks its row.

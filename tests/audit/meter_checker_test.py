@@ -1,6 +1,7 @@
 """Each test adds one defect to a correct history of meters and expects the audit to name it."""
 
 import unittest
+from dataclasses import replace
 
 from firmdb_audit import check_meters
 from firmdb_audit.check_transactions import check_serializability
@@ -9,11 +10,18 @@ from firmdb_audit.history import (
     History,
     Operation,
     StreamedChange,
+    StreamedOutcome,
     StreamLog,
     list_initial_meters,
 )
 
-CHECKS = (check_meters.check_meter_writes, check_meters.check_meter_reads, check_serializability)
+CHECKS = (
+    check_meters.check_meter_writes,
+    check_meters.check_meter_reads,
+    check_meters.check_meter_errors,
+    check_meters.check_meter_rules,
+    check_serializability,
+)
 FIRST, SECOND = (0, 0), (1, 3)
 
 
@@ -40,13 +48,14 @@ class MeterTest(unittest.TestCase):
         self.history.operations += [self.reader, self.summary]
         self.assert_violations()
 
-    def add_write(self, kind, amount, result, columns_by_key):
-        operation = Operation(kind, kind, "first", meter_keys=list(columns_by_key), amount=amount)
+    def add_write(self, kind, amount, result, columns_by_key, token=None):
+        token = token or kind
+        operation = Operation(token, kind, "first", meter_keys=list(columns_by_key), amount=amount)
         operation.result_rows = result and [result]
         self.history.operations.append(operation)
         self.operations[kind] = operation
         for key, columns in columns_by_key.items():
-            self.meters[key] = self.meters[key]._replace(token=kind, **columns)
+            self.meters[key] = self.meters[key]._replace(token=token, **columns)
             self.changes.append(StreamedChange(kind, "audit_meter", False, self.meters[key]))
 
     def add_wide_write(self, kind, amount, compute_columns):
@@ -87,12 +96,8 @@ class MeterTest(unittest.TestCase):
         self.assert_violations("P3.wrong_write")
 
     def test_negative_energy(self):
-        self.add_write(
-            "transfer_energy", 60, (110.0,), {(0, 1): {"energy": -10}, (0, 2): {"energy": 110.0}}
-        )
-        self.history.operations[-1].token = "overdraft"
-        for change in self.changes[-2:]:
-            change.row = change.row._replace(token="overdraft")
+        energies = {(0, 1): {"energy": -10}, (0, 2): {"energy": 110.0}}
+        self.add_write("transfer_energy", 60, (110.0,), energies, token="overdraft")
         self.assert_violations("P3.guard_broken")
 
     def test_later_writer_reads_older_sample(self):
@@ -124,6 +129,33 @@ class MeterTest(unittest.TestCase):
     def test_write_without_operation(self):
         self.history.operations.remove(self.operations["swap_stages"])
         self.assert_violations("P1.partial_or_repeated_write")
+
+    def test_rule_fires_once_for_each_crossing(self):
+        self.history.operations.remove(self.reader)
+        self.history.has_meter_rules = True
+        totals = {FIRST: {"total": 10}, SECOND: {"total": 2}}
+        self.add_write("increment_totals", -5, (10, 2), totals, token="crossing")
+        self.assert_violations("P4.missing_outcome")
+        child = StreamedOutcome("child", "committed", procedure="audit_report_crossing")
+        child.arguments = (*SECOND, "crossing", "total")
+        outcomes = [child]
+        self.history.streams.append(StreamLog(0, "outcomes", records=outcomes))
+        self.assert_violations()
+        for arguments in (child.arguments, (*FIRST, "crossing", "total")):
+            outcomes[1:] = [replace(child, arguments=arguments)]
+            self.assert_violations("P4.wrong_firing_count")
+
+    def test_error_without_cause(self):
+        transfer = Operation("failed", "transfer_energy", meter_keys=[SECOND, FIRST], amount=60)
+        transfer.status, transfer.reason = "aborted", "constraint_violation"
+        transfer.ended_at = 1
+        self.history.operations.append(transfer)
+        self.assert_violations()
+        # By then, the source's 50 have become 70.
+        transfer.started_at = 1
+        self.assert_violations("P3.false_error")
+        transfer.started_at, transfer.reason = 0, "data_error"
+        self.assert_violations("P3.false_error")
 
     def test_read_of_unwritten_version(self):
         self.reader.meter_reads[0] = self.reader.meter_reads[0]._replace(total=1000)
