@@ -94,11 +94,7 @@ def _list_pickup_starts(history: History, state: _State, sample: Sample) -> list
     if sample.sampled_at - start > LONG_VALIDITY_SECONDS + step:
         return [sample.sampled_at]
     has_restarted = any(
-        fault.description.startswith(
-            ("kill_shard", "kill_site", "kill_cluster", "restore_old_disk")
-        )
-        and sample.site in fault.isolated_sites
-        and fault.measure_overlap(start, end)
+        sample.site in fault.restarted_sites and fault.measure_overlap(start, end)
         for fault in history.faults
     )
     if has_restarted or end - start + step > VALID_FOR_SECONDS - _EXPIRY_TOLERANCE_SECONDS:

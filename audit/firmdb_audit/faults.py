@@ -103,7 +103,8 @@ class FaultInjector:
         self._sleep_randomly()
         site, self._shard_index = self._generator.choice(self._shards)
         with self._record_fault(f"{kind}({site}, shard {self._shard_index})"):
-            self._fault.isolated_sites = getattr(self, kind)(site)
+            isolated_sites = getattr(self, kind)(site)
+            self._fault.isolated_sites += isolated_sites
             self._cluster.wait_until_ready()
 
     def pause_minority(self, site: int) -> list[int]:
@@ -252,7 +253,7 @@ class FaultInjector:
         return []
 
     def finalize_upgrade(self, site: int) -> list[int]:
-        """Restart every node on the last program, and finalize while a leader fails."""
+        """Restart every node on the last program, and finalize under a fault."""
         self._programs = self._programs[-1:]
         for index in range(self._replica_count):
             self._restart_replicas(index)
@@ -283,7 +284,7 @@ class FaultInjector:
         prefix = f"{self._target.cluster_file.parent}/source-{len(self._history.faults)}"
         paths, source_taken_at = [], -math.inf
         with self._record_fault(f"recover_site({site})"):
-            self._fault.isolated_sites = self._sites
+            self._fault.isolated_sites += self._sites
             if source == "backup":
                 paths, source_taken_at = [prefix], time.time()
                 self._run_command("backup", prefix)
@@ -301,7 +302,10 @@ class FaultInjector:
             faulty_sites = [(site + 1) % len(self._sites), *[site] * (self._replica_count > 1)]
             self._shard_index = 0
             arguments = ("site", "recover", str(site), "--from", source, *paths, "--accept-loss")
-            report = self._run_under_fault(self._generator.choice(faulty_sites), *arguments)
+            faulty_site = self._generator.choice(faulty_sites)
+            report = self._run_under_fault(
+                faulty_site, *arguments, may_fail_shard=faulty_site != site
+            )
         return Recovery(site, source, source_taken_at, self._fault.ended_at, report)
 
     def kill_cluster_during_recovery(self) -> None:
@@ -351,15 +355,18 @@ class FaultInjector:
     def _run_command(self, *arguments: str) -> str:
         return run_until_success(self._programs[0], self._target.cluster_file, *arguments)
 
-    def _run_under_fault(self, site: int, *arguments: str) -> str:
-        """Run a command while a node of the present shard fails, usually its leader."""
+    def _run_under_fault(self, site: int, *arguments: str, may_fail_shard: bool = True) -> str:
+        """Run a command while the present shard's leader, a random replica or all of them fail."""
         nodes = self._list_replicas(site)
-        node = self._generator.choice((nodes[0], self._generator.choice(nodes)))
+        choices = [nodes[:1], self._generator.sample(nodes, 1), *[nodes] * may_fail_shard]
+        failing_nodes = self._generator.choice(choices)
+        if len(failing_nodes) == len(nodes):
+            self._fault.isolated_sites += self._sites if self._has_remote_replicas() else [site]
         fail_nodes = self._generator.choice((self._kill_nodes, self._pause_nodes))
         with ThreadPoolExecutor(1) as executor:
             output = executor.submit(self._run_command, *arguments)
             time.sleep(self._generator.uniform(0.01, 0.25))
-            with fail_nodes([node]):
+            with fail_nodes(failing_nodes):
                 self._sleep_randomly()
         self._cluster.wait_until_ready()
         return output.result()

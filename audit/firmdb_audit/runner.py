@@ -29,6 +29,7 @@ _SETTLE_SECONDS = 2
 # These faults write the audit's tables, so they cannot precede a recovery.
 _WRITING_FAULTS = ("step_site_clocks", "overload_site")
 _FAULT_COUNT_BEFORE_RECOVERY = 2
+_EARLY_FINALIZATION_SHARE = 0.3
 _SCANNED_FEATURE_TABLES = ("audit_meter", "audit_step", "audit_shedding")
 # The columns and the condition with which each table is read at the end.
 _FEATURE_QUERIES = {
@@ -84,16 +85,17 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
         )
         _create_definitions(cluster_file, options)
         target = stack.enter_context(_run_gateways(cluster_file, options, seed))
-        _record_recoveries(cluster, target, options, history)
+        injector = FaultInjector(cluster, target, history, options.list_programs())
+        _record_recoveries(injector, target, options, history)
         with firmdb.Client(cluster_file, request_timeout=60) as client:
             schema.insert_initial_rows(client, options.has_feature_workers())
             if options.has_feature_workers() and not history.has_meter_rules:
                 schema.drop_meter_rules(client)
         if options.upgraded_build is None:
-            _record_until_idle(cluster, target, options, history)
+            _record_until_idle(cluster, injector, target, options, history)
             _read_feature_state(target, options, history)
         else:
-            _record_until_kill(cluster, target, options, history)
+            _record_until_kill(injector, target, options, history)
     if options.upgraded_build is None:
         return history
     # Destroying the cluster releases its lock on the data directory.
@@ -124,15 +126,15 @@ def _run_cluster(
 
 
 def _record_recoveries(
-    cluster: LocalCluster, target: Target, options: RunOptions, history: History
+    injector: FaultInjector, target: Target, options: RunOptions, history: History
 ) -> None:
     """A recovery may lose commits, so it precedes the workloads whose checks allow no loss."""
     generator = random.Random(f"{target.seed}/recoveries")
     kinds = [kind for kind in options.faults if kind not in _WRITING_FAULTS]
-    target = replace(target, seed=generator.getrandbits(32))
-    injector = FaultInjector(cluster, target, history, options.list_programs())
     for source in options.recovery_sources:
         faults = generator.sample(kinds, min(len(kinds), _FAULT_COUNT_BEFORE_RECOVERY))
+        if options.next_server and generator.random() < _EARLY_FINALIZATION_SHARE:
+            faults.append("finalize_upgrade")
         record_recovery(injector, target, source, faults, history)
 
 
@@ -148,10 +150,13 @@ def _inject_faults(injector: FaultInjector, options: RunOptions, groups: list[Wo
 
 
 def _record_until_idle(
-    cluster: LocalCluster, target: Target, options: RunOptions, history: History
+    cluster: LocalCluster,
+    injector: FaultInjector,
+    target: Target,
+    options: RunOptions,
+    history: History,
 ) -> None:
     """After all transactions have ended, restarts every node and reads the final state."""
-    injector = FaultInjector(cluster, target, history, options.list_programs())
     observer_jobs = _list_stream_jobs(target, options, history.streams, is_drained=True)
     if not options.is_safety_only:
         observer_jobs += [(workers.probe_client_cpu, cpu) for cpu in options.cpus.client_cpus]
@@ -174,10 +179,9 @@ def _record_until_idle(
 
 
 def _record_until_kill(
-    cluster: LocalCluster, target: Target, options: RunOptions, history: History
+    injector: FaultInjector, target: Target, options: RunOptions, history: History
 ) -> None:
     """Ends by killing every node under load, while the witnesses of a paused site recover."""
-    injector = FaultInjector(cluster, target, history, options.list_programs())
     with (
         WorkerGroup(_list_stream_jobs(target, options, [], is_drained=False)) as subscribers,
         WorkerGroup(_list_client_jobs(target, options)) as clients,
@@ -200,7 +204,8 @@ def _record_after_upgrade(old_target: Target, options: RunOptions, history: Hist
         history.faults[-1].ended_at = history.upgraded_at = time.time()
         # The second storm would evict these outcomes.
         _resolve_outcomes(target, history)
-        _record_until_idle(cluster, replace(target, is_upgraded=True), options, history)
+        injector = FaultInjector(cluster, target, history, options.list_programs())
+        _record_until_idle(cluster, injector, replace(target, is_upgraded=True), options, history)
     return history
 
 
