@@ -99,7 +99,7 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
     if options.upgraded_build is None:
         return history
     # Destroying the cluster releases its lock on the data directory.
-    del cluster
+    del cluster, injector
     return call_with_module_path(
         options.upgraded_build / "python",
         _record_after_upgrade,
