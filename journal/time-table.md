@@ -175,3 +175,8 @@ One quiet run, with a new profile. Every class had 100%, with no election and no
 
 The last sites (8, 3 and 0) waited for others; their threads were at most 45% busy. On another host, one pair against 50489420 had 8.44 cores against 8.25, and a p99 of 25.7 ms against 25.6. So the new features cost about 2% more than the cheaper actions saved.
 `contended_hosts.toml` had 99.73% against 99.82% in that pair, with 0.5 and 0.2% of steal. The limit at higher loads is the home leader's thread: `cpu-placement.md`.
+
+## The questions for the release's runs on separate machines
+
+1. In which stage, and for which reason, does `growth` miss 7 to 10% of its top class? The last reports were lost, and one machine cannot run that load. One cluster of 96 machines answers it before the last changes.
+2. After the last change: what do `storm` on 36 machines and `growth` on 96 reach beside the bare commit, what does the power loss of a hot site's leader cost, and at which load does the storm fail?
