@@ -94,11 +94,13 @@ _MODELS: dict[str, Callable[..., _Effect]] = {
 
 
 def _list_versions(history: History) -> dict[_Key, list[Meter]]:
-    """Return nothing if a stream has reported a gap."""
+    """Return the versions since the last reset, or nothing if a stream has reported a gap."""
     versions = defaultdict[_Key, list[Meter]](list)
     if not any(stream.missed_count for stream in history.streams if stream.kind == "changes"):
         for change in history.list_changes():
-            if change.table == "audit_meter":
+            if change.table == "audit_meter" and change.is_delete:
+                versions[change.row[0], change.row[1]].clear()
+            elif change.table == "audit_meter":
                 versions[change.row[0], change.row[1]].append(Meter._make(change.row))
     return dict(versions)
 
@@ -198,8 +200,12 @@ def check_meter_rules(history: History) -> Iterator[Violation]:
         for column, threshold in _THRESHOLDS.items()
         if getattr(before, column) < threshold <= getattr(after, column)
     }
+    # The others are of the load during a recovery.
+    tokens = {operation.token for operation in history.operations}
     outcomes = [
-        each for each in history.list_outcomes() if each.procedure == "audit_report_crossing"
+        outcome
+        for outcome in history.list_outcomes()
+        if outcome.procedure == "audit_report_crossing" and outcome.arguments[2] in tokens
     ]
     commit_counts = Counter(each.arguments for each in outcomes if each.status == "committed")
     for crossing, count in commit_counts.items():

@@ -8,9 +8,16 @@ import firmdb
 from firmdb_audit.faults import FaultInjector
 from firmdb_audit.feature_workers import list_flow_jobs
 from firmdb_audit.history import History, Operation
+from firmdb_audit.meter_transactions import METER_KINDS, WIDE_KINDS
+from firmdb_audit.schema import reset_meters
 from firmdb_audit.sessions import NativeSession, Target
 from firmdb_audit.worker_group import Job, WorkerGroup
-from firmdb_audit.workers import ShouldStop, resolve_outcome, retry_connection
+from firmdb_audit.workers import (
+    ShouldStop,
+    resolve_outcome,
+    retry_connection,
+    run_concurrent_transactions,
+)
 
 RECOVERY_SOURCES = ("replica", "backup", "empty")
 _CLIENTS_PER_SITE = 2
@@ -53,6 +60,13 @@ def record_recovery(
         for site in range(target.site_count)
         for client in range(_CLIENTS_PER_SITE)
     ]
+    # Only load: check_meters.py allows no loss, and starts at the next reset of the meters.
+    jobs += [
+        (run_concurrent_transactions, target, site, f"load{site}", [*METER_KINDS, *WIDE_KINDS])
+        for site in range(target.site_count)
+    ]
+    with firmdb.Client(target.cluster_file, request_timeout=60) as client:
+        reset_meters(client)
     records = History()
     with WorkerGroup(jobs + list_flow_jobs(target, history)) as writers:
         for kind in faults:
@@ -62,7 +76,7 @@ def record_recovery(
         writers.collect_records(records)
     history.recoveries.append(recovery)
     history.flow_samples += records.flow_samples
-    recovery.operations = records.operations
+    recovery.operations = [operation for operation in records.operations if operation.entry_sites]
     clients = [firmdb.Client(target.cluster_file, site=site) for site in range(target.site_count)]
     for operation in recovery.operations:
         if operation.status == "outcome_unknown":

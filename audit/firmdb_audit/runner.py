@@ -29,7 +29,7 @@ _SETTLE_SECONDS = 2
 # These faults write the audit's tables, so they cannot precede a recovery.
 _WRITING_FAULTS = ("step_site_clocks", "overload_site")
 _FAULT_COUNT_BEFORE_RECOVERY = 2
-_EARLY_FINALIZATION_SHARE = 0.3
+_EARLY_FINALIZATION_SHARE = 0.5
 _SCANNED_FEATURE_TABLES = ("audit_meter", "audit_step", "audit_shedding")
 # The columns and the condition with which each table is read at the end.
 _FEATURE_QUERIES = {
@@ -89,8 +89,10 @@ def record_history(options: RunOptions, seed: int, directory: Path) -> History:
         _record_recoveries(injector, target, options, history)
         with firmdb.Client(cluster_file, request_timeout=60) as client:
             schema.insert_initial_rows(client, options.has_feature_workers())
-            if options.has_feature_workers() and not history.has_meter_rules:
-                schema.drop_meter_rules(client)
+            if options.has_feature_workers():
+                schema.reset_meters(client)
+                if not history.has_meter_rules:
+                    schema.drop_meter_rules(client)
         if options.upgraded_build is None:
             _record_until_idle(cluster, injector, target, options, history)
             _read_feature_state(target, options, history)
@@ -131,9 +133,11 @@ def _record_recoveries(
     """A recovery may lose commits, so it precedes the workloads whose checks allow no loss."""
     generator = random.Random(f"{target.seed}/recoveries")
     kinds = [kind for kind in options.faults if kind not in _WRITING_FAULTS]
-    for source in options.recovery_sources:
+    for index, source in enumerate(options.recovery_sources):
         faults = generator.sample(kinds, min(len(kinds), _FAULT_COUNT_BEFORE_RECOVERY))
-        if options.next_server and generator.random() < _EARLY_FINALIZATION_SHARE:
+        # Only the nodes of firmdb-next know its test record, so its command cannot read such a log.
+        may_finalize = options.next_server and "replica" not in options.recovery_sources[index:]
+        if may_finalize and generator.random() < _EARLY_FINALIZATION_SHARE:
             faults.append("finalize_upgrade")
         record_recovery(injector, target, source, faults, history)
 

@@ -2,6 +2,7 @@
 
 import re
 from pathlib import Path
+from typing import Any
 
 import firmdb
 from firmdb_audit import history
@@ -28,7 +29,7 @@ _SPLIT_OPTIONS = {
     "SPLIT_BY_SCHEME": ", shard_column = scheme",
 }
 _FEATURE_FILES = ("schemes.sql", "flows.sql", "meters.sql", "recovery.sql")
-_TIMEOUT_SECONDS = 30
+_OPTIONS: dict[str, Any] = {"timeout": 30, "criticality": 15}
 
 
 def create_definitions(client: firmdb.Client, has_features: bool, has_shards: bool) -> None:
@@ -55,7 +56,17 @@ def insert_initial_rows(client: firmdb.Client, has_features: bool) -> None:
         }
         if has_features:
             tables["audit_counter"] = [(site, scheme, 0) for scheme in history.SCHEMES]
-            tables["audit_meter"] = [tuple(meter) for meter in history.list_initial_meters(site)]
         for table, rows in tables.items():
-            statement = f"INSERT INTO {table} VALUES {', '.join(map(repr, rows))}"
-            client.execute_sql(statement, timeout=_TIMEOUT_SECONDS, criticality=15)
+            _insert_rows(client, table, rows)
+
+
+def reset_meters(client: firmdb.Client) -> None:
+    for site in range(client.site_count):
+        client.execute_sql("DELETE FROM audit_meter WHERE site = $1", [site], **_OPTIONS)
+        _insert_rows(
+            client, "audit_meter", [tuple(meter) for meter in history.list_initial_meters(site)]
+        )
+
+
+def _insert_rows(client: firmdb.Client, table: str, rows: list[history.Row]) -> None:
+    client.execute_sql(f"INSERT INTO {table} VALUES {', '.join(map(repr, rows))}", **_OPTIONS)
