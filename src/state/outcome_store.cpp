@@ -15,6 +15,14 @@ char make_tag(const TransactionId& id) {
   return static_cast<char>((id.origin >> kSiteBits) + id.sequence);
 }
 
+std::optional<std::uint64_t> read_client_deadline(ByteView outcome) {
+  const TransactionId id = peek_outcome_id(outcome);
+  if (!id.is_from_client()) {
+    return std::nullopt;
+  }
+  return static_cast<std::uint64_t>(id.get_client_deadline().time_since_epoch().count());
+}
+
 /// Inlines the format of Verdict, which every replica of a home writes for each transaction.
 void append_verdict(ByteWriter& writer, const Verdict& verdict) {
   constexpr std::size_t kFieldCount = 12;
@@ -71,6 +79,12 @@ TransactionId peek_outcome_id(ByteView outcome) {
   return id;
 }
 
+OutcomeStore::OutcomeStore(std::size_t capacity_bytes)
+    : records(capacity_bytes, read_client_deadline),
+      late_records(capacity_bytes / kCommitDivisor, read_client_deadline),
+      max_status_bytes_(capacity_bytes / kStatusDivisor),
+      max_commit_bytes_(capacity_bytes / kCommitDivisor) {}
+
 void OutcomeStore::encode_outcome(ByteView description, const Verdict& verdict, ByteView output) {
   scratch_.clear();
   scratch_.write_raw(description);
@@ -122,6 +136,9 @@ std::optional<std::uint64_t> OutcomeStore::find_sequence(const TransactionId& id
 }
 
 std::optional<Decision> OutcomeStore::find_evicted_status(const TransactionId& id) const {
+  if (id.get_client_deadline() > max_status_deadline_) {
+    return std::nullopt;
+  }
   for (const auto& block : status_blocks_) {
     const auto entry = std::ranges::find(block->entries, id, &StatusBlock::Entry::id);
     if (entry != block->entries.end()) {
@@ -166,6 +183,9 @@ void OutcomeStore::keep_commit(const TransactionId& id, Criticality criticality,
 
 void OutcomeStore::add_status_block(StatusBlock block) {
   if (!block.entries.empty()) {
+    for (const StatusBlock::Entry& entry : block.entries) {
+      max_status_deadline_ = std::max(max_status_deadline_, entry.id.get_client_deadline());
+    }
     block.entries.shrink_to_fit();
     status_bytes_ += get_memory_bytes(block);
     status_blocks_.push_back(std::make_shared<const StatusBlock>(std::move(block)));

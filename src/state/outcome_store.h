@@ -45,11 +45,7 @@ struct ProcedureStart {
 struct OutcomeStore {
   using StatusBlocks = std::deque<std::shared_ptr<const StatusBlock>>;
 
-  explicit OutcomeStore(std::size_t capacity_bytes)
-      : records(capacity_bytes),
-        late_records(capacity_bytes / kCommitDivisor),
-        max_status_bytes_(capacity_bytes / kStatusDivisor),
-        max_commit_bytes_(capacity_bytes / kCommitDivisor) {}
+  explicit OutcomeStore(std::size_t capacity_bytes);
 
   /// `description` and `output` are as in Completion. Returns the encoded Outcome.
   ByteView add_outcome(const TransactionId& id, ByteView description, const Verdict& verdict,
@@ -109,6 +105,8 @@ struct OutcomeStore {
   void evict_status_block(WallTime cutoff);
 
   StatusBlocks status_blocks_;
+  /// No entry of `status_blocks_` has a later deadline.
+  WallTime max_status_deadline_ = WallTime::min();
   std::size_t status_bytes_ = 0;
   std::size_t max_status_bytes_;
   /// The encoded Decision of each evicted commit that its client may still wait for, by deadline.

@@ -35,11 +35,19 @@ void RecordRing::move_origin(std::uint64_t origin) {
   origin_ = origin;
 }
 
+void RecordRing::extend_key_range(ByteView record) {
+  if (const auto key = read_key_ != nullptr ? read_key_(record) : std::nullopt) {
+    KeyRange& range = key_ranges_.back();
+    range = {std::min(range.min_key, *key), std::max(range.max_key, *key)};
+  }
+}
+
 void RecordRing::append_record(ByteView record, char tag) {
   const std::size_t block_bytes = std::min(kMaxBlockBytes, capacity_bytes_ / kMinBlockCount);
   if (blocks_.empty() || blocks_.back()->data.size() + record.size() > block_bytes) {
     const std::size_t record_count = blocks_.empty() ? 0 : blocks_.back()->tags.size() * 9 / 8;
     blocks_.push_back(std::make_shared<RecordBlock>(RecordBlock{end_sequence_}));
+    key_ranges_.emplace_back();
     blocks_.back()->data.reserve(block_bytes);
     blocks_.back()->end_offsets.reserve(record_count);
     blocks_.back()->tags.reserve(record_count);
@@ -49,6 +57,7 @@ void RecordRing::append_record(ByteView record, char tag) {
   prefetch_tail(block.data.data() + block.data.size(), record.size());
   block.end_offsets.push_back(static_cast<std::uint32_t>(block.data.size()));
   block.tags.push_back(tag);
+  extend_key_range(record);
   size_bytes_ += record.size();
   ++end_sequence_;
 }
@@ -59,6 +68,7 @@ std::shared_ptr<const RecordBlock> RecordRing::evict_block() {
   }
   std::shared_ptr<const RecordBlock> block = std::move(blocks_.front());
   blocks_.pop_front();
+  key_ranges_.pop_front();
   size_bytes_ -= block->data.size();
   if (on_evicted_) {
     on_evicted_(*block);
@@ -86,7 +96,12 @@ std::optional<ByteView> RecordRing::find_newest(char tag, ByteView prefix) const
 
 std::optional<std::uint64_t> RecordRing::find_newest_sequence(char tag, ByteView prefix) const {
   std::optional<std::uint64_t> newest;
-  for (auto block = blocks_.rbegin(); block != blocks_.rend() && !newest; ++block) {
+  const auto key = read_key_ != nullptr ? read_key_(prefix) : std::nullopt;
+  auto range = key_ranges_.rbegin();
+  for (auto block = blocks_.rbegin(); block != blocks_.rend() && !newest; ++block, ++range) {
+    if (key && (*key < range->min_key || *key > range->max_key)) {
+      continue;
+    }
     const Bytes& tags = (*block)->tags;
     for (auto index = tags.find(tag); index != Bytes::npos; index = tags.find(tag, index + 1)) {
       if ((*block)->get_record(index).starts_with(prefix)) {
@@ -114,6 +129,10 @@ bool RecordRing::restore_block(RecordBlock block) {
   end_sequence_ = block.first_sequence + block.end_offsets.size();
   size_bytes_ += block.data.size();
   blocks_.push_back(std::make_shared<RecordBlock>(std::move(block)));
+  key_ranges_.emplace_back();
+  for (std::size_t index = 0; index < blocks_.back()->end_offsets.size(); ++index) {
+    extend_key_range(blocks_.back()->get_record(index));
+  }
   return true;
 }
 

@@ -26,7 +26,12 @@ struct RecordBlock {
 
 class RecordRing {
  public:
-  explicit RecordRing(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  /// Returns a number that tends to grow along the stream, if the record has one. It gets a record
+  /// or a `prefix` of find_newest(), which skips the blocks whose keys are all lower or higher.
+  using KeyReader = std::optional<std::uint64_t> (*)(ByteView record);
+
+  explicit RecordRing(std::size_t capacity_bytes, KeyReader read_key = nullptr)
+      : capacity_bytes_(capacity_bytes), read_key_(read_key) {}
 
   /// Numbers the records from `origin`, unless the ring has had an origin or a record.
   void set_origin(std::uint64_t origin);
@@ -58,11 +63,22 @@ class RecordRing {
   [[nodiscard]] bool restore_block(RecordBlock block);
 
  private:
+  struct KeyRange {
+    std::uint64_t min_key = std::numeric_limits<std::uint64_t>::max();
+    std::uint64_t max_key = 0;
+  };
+
+  /// `record` is in the newest block.
+  void extend_key_range(ByteView record);
+
   std::size_t capacity_bytes_;
+  KeyReader read_key_;
   std::size_t size_bytes_ = 0;
   std::uint64_t origin_ = 0;
   std::uint64_t end_sequence_ = 0;
   std::deque<std::shared_ptr<RecordBlock>> blocks_;
+  /// One for each of `blocks_`.
+  std::deque<KeyRange> key_ranges_;
   std::function<void(const RecordBlock&)> on_evicted_;
 };
 

@@ -23,6 +23,29 @@ TEST(OutcomeStore, EvictionKeepsTombstonesAndRecordsTheNewestLostDeadline) {
   EXPECT_NE(store.client_tombstones.find(WallTime(Duration(1)), make_client_id(1)), nullptr);
 }
 
+TEST(OutcomeStore, FindsOutcomesWithUnorderedDeadlinesAlsoInRestoredBlocks) {
+  constexpr std::size_t kCapacityBytes = std::size_t{1} << 20U;
+  OutcomeStore store(kCapacityBytes);
+  std::vector<TransactionId> ids;
+  for (std::int64_t index = 1; index <= 5000; ++index) {
+    ids.push_back(index % 3 == 0 ? TransactionId{1, static_cast<std::uint64_t>(index)}
+                                 : make_client_id((2 * index) + (index % 700 == 0 ? 20'000 : 0)));
+    store.add_outcome(ids.back(), encode_bytes(Description{{ids.back()}}), {Status::kCommitted},
+                      {});
+  }
+  OutcomeStore restored(kCapacityBytes);
+  ASSERT_GT(store.records.share_blocks().size(), 3);
+  for (const auto& block : store.records.share_blocks()) {
+    ASSERT_TRUE(restored.records.restore_block(*block));
+  }
+  for (const OutcomeStore* searched : {&store, &restored}) {
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      ASSERT_EQ(searched->find_sequence(ids[index]), index);
+    }
+    EXPECT_FALSE(searched->find_outcome(make_client_id(1001)));
+  }
+}
+
 TEST(OutcomeStore, LargeOutcomeEvictsSeveralBlocks) {
   constexpr std::size_t kCapacityBytes = std::size_t{4} << 20U;
   OutcomeStore store(kCapacityBytes);
