@@ -429,7 +429,8 @@ bool Publisher::try_send_batches(const PublicationPointer& publication, ShardId 
     ++queue.in_flight_count;
     const auto samples = std::make_shared<std::vector<Sample>>(std::move(batches.front().samples));
     scratch_.clear();
-    for (const Sample& sample : *samples) {
+    for (Sample& sample : *samples) {
+      order_.update_predecessor(sample);
       encode_to(scratch_, protocol::PublishedRow{publication->encoded_rows.get_view().substr(
                                                      sample.row_offset, sample.row_bytes),
                                                  sample.predecessor_time});
@@ -483,13 +484,17 @@ void Publisher::handle_response(const PublicationPointer& publication, ShardId s
     order_.prefetch_sensor(sample);
   }
   if (const auto* reply = std::get_if<protocol::PublishReply>(&response)) {
+    const bool is_refused = reply->error && reply->accepted_count + reply->ignored_count == 0;
+    const auto sample_result =
+        is_refused ? SampleOrder::SampleResult::kFailed : SampleOrder::SampleResult::kAnswered;
     std::size_t early_count = 0;
     for (std::size_t index = 0; index < samples.size(); ++index) {
       const bool is_early =
           early_count < reply->early_indexes.size() && reply->early_indexes[early_count] == index;
       early_count += is_early ? 1 : 0;
       publication->is_confirmed[samples[index].row_index] = !is_early && !reply->error;
-      order_.finish_sample(publication, samples[index], is_early, released);
+      order_.finish_sample(publication, samples[index],
+                           is_early ? SampleOrder::SampleResult::kEarly : sample_result, released);
     }
     queue.pending_row_count -= samples.size() - early_count;
     count_reply(*reply, samples.size() - early_count, result);
@@ -512,7 +517,8 @@ void Publisher::handle_response(const PublicationPointer& publication, ShardId s
     for (std::size_t index = 0; index < samples.size(); ++index) {
       const bool was_sent = index < sent_count || samples[index].was_sent;
       ++(was_sent ? result.unacknowledged_count : result.rejected_count);
-      order_.finish_sample(publication, samples[index], false, released);
+      order_.finish_sample(publication, samples[index], SampleOrder::SampleResult::kFailed,
+                           released);
     }
     queue.pending_row_count -= samples.size();
     publication->keep_first_error(error);

@@ -9,6 +9,34 @@ std::size_t get_memory_bytes(const Sample& sample) { return sizeof sample + samp
 
 }  // namespace
 
+void SampleOrder::Sensor::skip_failed_samples(Sample& sample) {
+  if (sample.predecessor_time != failed_time) {
+    return;
+  }
+  sample.predecessor_time = failed_predecessor_time;
+  // The application repeats a failed sample, which later ones must follow again.
+  if (sample.sampled_at <= failed_time) {
+    failed_time = WallTime::min();
+  }
+}
+
+void SampleOrder::Sensor::record_failure(Sample& sample) {
+  skip_failed_samples(sample);
+  if (sample.predecessor_time >= sample.sampled_at) {
+    return;
+  }
+  if (sample.sampled_at > failed_time || sample.sampled_at == failed_predecessor_time) {
+    failed_time = std::max(failed_time, sample.sampled_at);
+    failed_predecessor_time = sample.predecessor_time;
+  }
+}
+
+void SampleOrder::update_predecessor(Sample& sample) {
+  if (sample.predecessor_time) {
+    sensors_[sample.sensor % kSensorMapCount].at(sample.sensor).skip_failed_samples(sample);
+  }
+}
+
 void SampleOrder::queue_sample(Publication& publication, Sample sample) {
   Sensor& sensor = sensors_[sample.sensor % kSensorMapCount][sample.sensor];
   sample.predecessor_time =
@@ -36,15 +64,18 @@ bool SampleOrder::add_sample(const PublicationPointer& publication, Sample sampl
   return true;
 }
 
-void SampleOrder::finish_sample(const PublicationPointer& publication, Sample sample, bool is_early,
-                                QueueList& released) {
-  if (is_early) {
+void SampleOrder::finish_sample(const PublicationPointer& publication, Sample sample,
+                                SampleResult result, QueueList& released) {
+  if (result == SampleResult::kEarly) {
     sample.was_sent = true;
     hold_sample(publication, sample);
   }
   SensorMap& sensors = sensors_[sample.sensor % kSensorMapCount];
   const auto sensor = sensors.find(sample.sensor);
   if (--sensor->second.in_flight_count > 0) {
+    if (result == SampleResult::kFailed) {
+      sensor->second.record_failure(sample);
+    }
     return;
   }
   sensors.erase(sensor);

@@ -24,9 +24,15 @@ class SampleOrder {
   }
   /// Queues `sample` in `publication`, or holds it. Returns false if too many samples are held.
   bool add_sample(const PublicationPointer& publication, Sample sample);
-  /// Ends the flight of a queued `sample`, and holds it if it `is_early`. Appends to `released`
-  /// the queues that now have a sample that was held.
-  void finish_sample(const PublicationPointer& publication, Sample sample, bool is_early,
+  /// Call it before sending a queued `sample`, so that the site does not wait for a predecessor
+  /// that has failed since.
+  void update_predecessor(Sample& sample);
+
+  /// kFailed: the sample was refused or timed out, and is not sent again.
+  enum class SampleResult : std::uint8_t { kAnswered, kEarly, kFailed };
+  /// Ends the flight of a queued `sample`, and holds it if it is early. Appends to `released` the
+  /// queues that now have a sample that was held.
+  void finish_sample(const PublicationPointer& publication, Sample sample, SampleResult result,
                      QueueList& released);
 
  private:
@@ -38,6 +44,12 @@ class SampleOrder {
     std::size_t in_flight_count = 0;
     WallTime latest_time;
     std::uint64_t publication_id = 0;
+    /// The latest consecutive failed samples: the time of the last, and the first's predecessor.
+    WallTime failed_time = WallTime::min();
+    std::optional<WallTime> failed_predecessor_time;
+
+    void skip_failed_samples(Sample& sample);
+    void record_failure(Sample& sample);
   };
   using SensorMap = absl::flat_hash_map<std::uint64_t, Sensor>;
   /// One map of a million sensors would stall the I/O thread when it grows.
