@@ -79,6 +79,14 @@ bool FiringLimiter::try_charge_firing(const program::Rule& rule, const program::
   return true;
 }
 
+// EventThrottle keeps a queue of about half as many waiters.
+bool FiringLimiter::has_long_queue(program::RuleId rule, Criticality criticality) const {
+  return admission_.has_waiting_firing(rule, criticality) &&
+         (admission_.count_waiters(criticality) * admission_.count_credits(rule) >
+              admission_.get_credits().get_limit() ||
+          admission_.is_rule_overdue(rule, criticality));
+}
+
 bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Table& table,
                                     const program::Datum* cells, ByteView key, Work work) {
   const bool is_expiry = rule.event == program::RuleEvent::kExpiry;
@@ -89,8 +97,8 @@ bool FiringLimiter::try_skip_firing(const program::Rule& rule, const program::Ta
   const MonotonicTime now = context_.node.now.monotonic;
   const Criticality criticality = rule.is_shadow ? 0 : evaluate_criticality(rule, cells);
   // An expiry event recurs only after valid_for, which the top class must not wait for.
-  if ((is_expiry && (context_.node.policy.is_top(criticality) ||
-                     !admission_.has_waiting_firing(rule.id, criticality))) ||
+  if ((is_expiry &&
+       (context_.node.policy.is_top(criticality) || !has_long_queue(rule.id, criticality))) ||
       try_charge_firing(rule, table, cells, criticality)) {
     return false;
   }

@@ -20,6 +20,7 @@ class FiringLimiter {
   void set_task_limit(std::uint64_t task_limit);
   /// The NodeContext::work_count that a poll spends on each source of events. A firing counts 1.
   [[nodiscard]] std::uint64_t get_work_limit() const { return work_limit_; }
+  [[nodiscard]] const txn::Admission& get_admission() const { return admission_; }
   [[nodiscard]] std::chrono::nanoseconds get_credit_time() const {
     return admission_.get_credits().get_credit_time();
   }
@@ -48,6 +49,7 @@ class FiringLimiter {
   SkippedFirings& get_skipped_firings() { return skipped_firings_; }
 
  private:
+  [[nodiscard]] bool has_long_queue(program::RuleId rule, Criticality criticality) const;
   /// Returns false if a firing of `rule` would get no credit in time.
   bool try_charge_firing(const program::Rule& rule, const program::Table& table,
                          const program::Datum* cells, Criticality criticality);

@@ -49,6 +49,7 @@ bool ReadingBacklog::add_reading(const program::Reading& reading, const program:
     }
     if (rank.criticality) {
       levels_[rank.get_level()].push_back(entry);
+      ++matching_count_;
     }
     byte_count_ += sizeof(Entry);
   }
@@ -79,6 +80,7 @@ void ReadingBacklog::remove_entry(Entry& entry) {
     newest_entries_.erase(&entry);
   }
   if (entry.rank.criticality) {
+    --matching_count_;
     std::deque<Entry*>& level = levels_[entry.rank.get_level()];
     while (!level.empty() && level.front()->is_removed) {
       level.pop_front();

@@ -74,6 +74,8 @@ class ReadingBacklog {
   [[nodiscard]] bool can_be_overtaken(Criticality table_rank) const {
     return table_rank > entries_.front().rank.criticality.value_or(0);
   }
+  /// The entries that match a rule.
+  [[nodiscard]] std::size_t get_matching_count() const { return matching_count_; }
   /// Entries are numbered from 0.
   [[nodiscard]] std::uint64_t get_first_sequence() const { return first_sequence_; }
   [[nodiscard]] std::uint64_t get_end_sequence() const { return first_sequence_ + entries_.size(); }
@@ -92,6 +94,7 @@ class ReadingBacklog {
   state::HashIndex<Entry, KeyOf> newest_entries_;
   std::uint64_t first_sequence_ = 0;
   std::size_t byte_count_ = 0;
+  std::size_t matching_count_ = 0;
 };
 
 }  // namespace firmdb::rules

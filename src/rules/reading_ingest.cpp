@@ -305,6 +305,9 @@ void ReadingIngest::ingest_row(const program::Catalog& catalog, const program::T
   }
   ++reply.accepted_count;
   match_rules(catalog, table, reading, stored.row.empty() ? nullptr : sensor);
+  if (!reading.matching_rules.empty()) {
+    throttle_.count_event(table.id);
+  }
   const Criticality min_rank = get_min_storable_rank(catalog);
   const bool has_precedence =
       (backlogs_.empty() && min_rank == 0) ||
@@ -478,6 +481,12 @@ void ReadingIngest::store_backlog(const program::Catalog& catalog) {
   episodes_.get_limiter().update_backlog(backlogs_);
 }
 
+bool ReadingIngest::is_throttled(const program::Catalog& catalog, program::TableId table) const {
+  const ReadingBacklog* backlog = backlogs_.find_backlog(table);
+  return throttle_.is_throttled(table, catalog.get_rank(table),
+                                backlog != nullptr ? backlog->get_matching_count() : 0);
+}
+
 std::uint64_t ReadingIngest::scale_task_limit(std::uint64_t task_limit) const {
   constexpr std::uint64_t kMinTaskCount = 4;
   constexpr Duration kMaxTopDelay = std::chrono::milliseconds(5);
@@ -592,6 +601,7 @@ void ReadingIngest::notify_waiter(const state::AttemptId& attempt) {
 }
 
 void ReadingIngest::handle_await(const site::AwaitReading& request) {
+  throttle_.exempt_table(program::get_table_id(request.key));
   const state::Version latest = sensors_.find_latest(request.key);
   if (context_.node.steps.to_site_time(latest.expires_at) > request.expires_at) {
     notify_waiter(request.attempt);

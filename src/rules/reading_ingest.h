@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "rules/event_throttle.h"
 #include "rules/sample_clock.h"
 #include "rules/sensor_cache.h"
 #include "rules/table_backlogs.h"
@@ -30,6 +31,8 @@ class ReadingIngest {
     return !backlogs_.empty() && backlogs_.has_backlog(get_min_storable_rank(catalog));
   }
   [[nodiscard]] const TableBacklogs& get_backlogs() const { return backlogs_; }
+  /// Whether the requests for `table` must wait undecoded, because its firings lack credits.
+  [[nodiscard]] bool is_throttled(const program::Catalog& catalog, program::TableId table) const;
   /// Reduces a poll's limit of tasks as far as firings have reduced its share of readings, if a
   /// waiting sample may fire a more critical rule than any task, or is about to become stale.
   [[nodiscard]] std::uint64_t scale_task_limit(std::uint64_t task_limit) const;
@@ -125,6 +128,7 @@ class ReadingIngest {
   std::vector<program::Datum> rule_cells_;
   SensorCaches caches_;
   TableBacklogs backlogs_;
+  EventThrottle throttle_{context_, episodes_.get_limiter()};
   MonotonicTime polled_at_;
   std::size_t poll_bytes_ = kMaxPollBytes;
   /// The bytes stored in this poll, plus an equivalent for the rules that they matched.

@@ -60,6 +60,7 @@ void TimeRules::adopt_catalog(txn::CatalogPointer catalog) {
     unwatched_ranges_ = std::move(ranges);
     watches_ = std::make_unique<Watches>();
     expiries_ = {};
+    throttled_keys_.clear();
     recurring_keys_.clear();
   }
 }
@@ -98,16 +99,44 @@ void TimeRules::handle_timer(const program::Key& key) {
   if (watch == nullptr || watch->timer_at > now) {
     return;
   }
-  const auto [event_at, timer_at, criticality] = *watch;
-  watches_->erase(*watch);
-  if (event_at > now) {
-    schedule_event(key, event_at, criticality);
+  watch->timer_at = MonotonicTime::max();
+  const program::TableId table = program::get_table_id(key);
+  const std::optional<Criticality> criticality = watch->recurring_criticality;
+  if (watch->event_at > now) {
+    schedule_event(key, watch->event_at, criticality);
+  } else if (watch->is_throttled) {
+    // The waiting event stands for this one.
   } else if (criticality) {
-    recurring_keys_[{program::get_table_id(key), *criticality, episodes_.has_failure(key)}]
-        .push_back(key);
+    watches_->erase(*watch);
+    recurring_keys_[{table, *criticality, episodes_.has_failure(key)}].push_back(key);
+  } else if (throttled_keys_.contains(table) || is_throttled(table)) {
+    watch->is_throttled = true;
+    throttled_keys_[table].push_back(key);
   } else {
+    watches_->erase(*watch);
     raise_expiry_event(key, context_.node.get_steady_time());
   }
+}
+
+bool TimeRules::try_raise_throttled_event() {
+  const auto table = std::ranges::find_if_not(
+      throttled_keys_, [this](const auto& entry) { return is_throttled(entry.first); });
+  if (table == throttled_keys_.end()) {
+    return false;
+  }
+  const program::Key key = std::move(table->second.front());
+  table->second.pop_front();
+  if (table->second.empty()) {
+    throttled_keys_.erase(table);
+  }
+  Watch& watch = *watches_->find(key);
+  watch.is_throttled = false;
+  // Otherwise the sensor has reported since.
+  if (watch.timer_at == MonotonicTime::max()) {
+    watches_->erase(watch);
+    raise_expiry_event(key, context_.node.get_steady_time());
+  }
+  return true;
 }
 
 void TimeRules::raise_recurring_event() {
@@ -180,6 +209,7 @@ void TimeRules::raise_expiry_event(const program::Key& key, WallTime event_time)
                                       ? std::get<WallTime>((*row)[table.time_column])
                                       : table.to_sample_time(latest.expires_at);
   if (row) {
+    throttle_.count_event(table.id);
     episodes_.handle_event({*catalog_, table, RuleEvent::kExpiry, key, *row, event_time,
                             latest.timestamp, false, last_data_time});
   }
@@ -217,18 +247,24 @@ MonotonicTime TimeRules::poll() {
       context_.node.work_count + episodes_.get_limiter().get_work_limit();
   for (std::size_t row_count = 0;
        row_count < kRowsPerStep && context_.node.work_count < end_work_count; ++row_count) {
+    // Due keys may have a higher rank, so the throttled ones get only every other turn.
+    if (row_count % 2 == 1 && try_raise_throttled_event()) {
+      continue;
+    }
     if (!due_keys_.empty()) {
       handle_timer(due_keys_.front());
       due_keys_.pop_front();
     } else if (!recurring_keys_.empty() && next_recurrence_at_ <= now) {
       raise_recurring_event();
-    } else {
+    } else if (!try_raise_throttled_event()) {
       break;
     }
   }
   if (unwatched_ranges_.empty()) {
-    return std::min({next_timer_event_at_, due_keys_.empty() ? expiries_.get_next_time() : now,
-                     recurring_keys_.empty() ? MonotonicTime::max() : next_recurrence_at_});
+    return std::min(
+        {next_timer_event_at_, due_keys_.empty() ? expiries_.get_next_time() : now,
+         recurring_keys_.empty() ? MonotonicTime::max() : next_recurrence_at_,
+         throttled_keys_.empty() ? MonotonicTime::max() : now + EventThrottle::kPollInterval});
   }
   watch_stored_readings();
   return now;

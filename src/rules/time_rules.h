@@ -4,6 +4,7 @@
 #include <map>
 
 #include "rules/episode_tracker.h"
+#include "rules/event_throttle.h"
 
 namespace firmdb::rules {
 
@@ -29,6 +30,8 @@ class TimeRules {
     MonotonicTime timer_at = MonotonicTime::max();
     /// Set if the event recurs: the highest criticality of the rules that the last one matched.
     std::optional<Criticality> recurring_criticality;
+    /// The key is in `throttled_keys_`.
+    bool is_throttled = false;
   };
   using Watches = state::StableMap<program::Key, Watch, ByteView>;
   /// Recurring events take turns by table, by Watch::recurring_criticality, and by whether they
@@ -51,6 +54,11 @@ class TimeRules {
   void raise_expiry_event(const program::Key& key, WallTime event_time);
   void watch_stored_readings();
   void raise_recurring_event();
+  [[nodiscard]] bool is_throttled(program::TableId table) const {
+    return throttle_.is_throttled(table, catalog_->get_rank(table), 0);
+  }
+  /// Returns false if all of `throttled_keys_` must wait.
+  bool try_raise_throttled_event();
 
   site::LeaderContext& context_;
   EpisodeTracker& episodes_;
@@ -65,6 +73,9 @@ class TimeRules {
   sched::TimerQueue<program::Key> expiries_;
   /// The keys of `expiries_` that are due, and wait for a poll with time for their firings.
   std::deque<program::Key> due_keys_;
+  EventThrottle throttle_{context_, episodes_.get_limiter()};
+  /// The first events that wait for `throttle_`, at most one of each sensor. No queue is empty.
+  std::map<program::TableId, std::deque<program::Key>> throttled_keys_;
   /// The recurring events that are due. No lane is empty.
   std::map<Lane, std::deque<program::Key>> recurring_keys_;
   Lane last_lane_;

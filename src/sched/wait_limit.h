@@ -7,6 +7,9 @@
 
 namespace firmdb::sched {
 
+/// A client that backs off must leave a queue, or less critical work would start in its gaps.
+inline constexpr Duration kMinReportedWait = kMaxQueueDelay / 2;
+
 class WaitLimit {
  public:
   /// True for a while after a refusal. No item can afford more than kMaxQueueDelay then.

@@ -113,6 +113,13 @@ class WaitQueue {
     }
     return {&entries_.at(found->second.begin()->second), found->second.size()};
   }
+  [[nodiscard]] std::size_t count_entries(int min_criticality) const {
+    std::size_t count = 0;
+    for (int criticality = min_criticality; criticality <= get_max_criticality(); ++criticality) {
+      count += levels_[criticality].size;
+    }
+    return count;
+  }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
 
  private:

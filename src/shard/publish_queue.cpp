@@ -41,6 +41,17 @@ bool PublishQueue::has_request(TablePredicate is_ready) const {
   return std::ranges::any_of(tables_, [&](const auto& table) { return is_ready(table.first); });
 }
 
+bool PublishQueue::has_backlog(program::TableId table, PeerId peer,
+                               MonotonicTime queued_before) const {
+  const auto queue = tables_.find(table);
+  if (queue == tables_.end()) {
+    return false;
+  }
+  const auto client = queue->second.clients.find(peer);
+  return client != queue->second.clients.end() && client->second.requests.size() > 1 &&
+         client->second.requests.front().queued_at < queued_before;
+}
+
 std::optional<QueuedPublish> PublishQueue::pop_request(TablePredicate is_ready) {
   if (!has_request(is_ready)) {
     return std::nullopt;

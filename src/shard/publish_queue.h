@@ -41,6 +41,9 @@ class PublishQueue {
 
   [[nodiscard]] bool empty() const { return tables_.empty(); }
   [[nodiscard]] bool has_request(TablePredicate is_ready) const;
+  /// Whether several requests of `peer` wait for `table`, the first since before `queued_before`.
+  [[nodiscard]] bool has_backlog(program::TableId table, PeerId peer,
+                                 MonotonicTime queued_before) const;
 
  private:
   struct ClientQueue {

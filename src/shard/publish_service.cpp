@@ -72,6 +72,10 @@ bool PublishService::can_decode() const {
 }
 
 bool PublishService::can_ingest(program::TableId id) const {
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (ingest_.is_throttled(*catalog_, id)) {
+    return false;
+  }
   const rules::ReadingBacklog* backlog = ingest_.get_backlogs().find_backlog(id);
   if (backlog == nullptr) {
     return true;
@@ -81,7 +85,6 @@ bool PublishService::can_ingest(program::TableId id) const {
       (replies != awaiting_backlog_.end() && replies->second.size() >= kMaxPendingReplies)) {
     return false;
   }
-  const MonotonicTime now = context_.node.now.monotonic;
   const program::Table* table = catalog_->find_table(id);
   if (table == nullptr || backlog->can_be_overtaken(catalog_->get_rank(id))) {
     return true;
@@ -108,6 +111,7 @@ void PublishService::ingest_publish(const QueuedPublish& publish) {
   PendingReply pending{publish.peer,
                        {request.request_id},
                        pacing_.add_request(publish.peer, context_.node.now.monotonic),
+                       publish.table,
                        catalog_->get_rank(publish.table)};
   if (const program::Table* table = catalog_->find_table(publish.table)) {
     ingest_.ingest_rows(*catalog_, *table, request, pending.reply);
@@ -129,6 +133,14 @@ void PublishService::await_log(PendingReply pending) {
   }
   pending.entry_count = context_.log.get_sample_entry_count();
   awaiting_log_.push_back(std::move(pending));
+}
+
+// A client should back off before a refusal, which also returns its sensors' next samples as early.
+bool PublishService::has_backlog(const PendingReply& pending) const {
+  return !context_.node.policy.is_top(pending.rank) &&
+         (is_socket_delayed_ ||
+          queue_.has_backlog(pending.table, pending.peer,
+                             context_.node.now.monotonic - sched::kMinReportedWait));
 }
 
 // A backlog that has emptied is erased, and its successor numbers its entries from 0 again. So this
@@ -156,8 +168,7 @@ void PublishService::release_replies() {
     if (!backlogged_ids_.empty()) {
       backlogged_ids_.erase({awaiting_log_.front().peer, awaiting_log_.front().reply.request_id});
     }
-    awaiting_log_.front().reply.has_backlog =
-        is_socket_delayed_ && !context_.node.policy.is_top(awaiting_log_.front().rank);
+    awaiting_log_.front().reply.has_backlog = has_backlog(awaiting_log_.front());
     link_.send_reply(awaiting_log_.front().peer, awaiting_log_.front().reply,
                      std::max<Priority>(context_.node.policy.top_criticality, 1) - 1);
   }
@@ -189,7 +200,10 @@ MonotonicTime PublishService::poll() {
   release_replies();
   const bool has_work =
       (!queue_.empty() && queue_.has_request(is_ready)) || ingest_.can_store_backlog(*catalog_);
-  return has_work ? now : MonotonicTime::max();
+  if (has_work) {
+    return now;
+  }
+  return queue_.empty() ? MonotonicTime::max() : now + rules::EventThrottle::kPollInterval;
 }
 
 }  // namespace firmdb::shard

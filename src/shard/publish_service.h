@@ -29,6 +29,7 @@ class PublishService {
     protocol::PublishReply reply;
     /// Its client does not wait for it.
     bool is_deferrable = false;
+    program::TableId table = 0;
     Criticality rank = 0;
     /// It waits for the entries of its table's backlog below this sequence, and then for this many
     /// log entries.
@@ -41,6 +42,8 @@ class PublishService {
   void ingest_publish(const QueuedPublish& publish);
   void refuse_publish(const QueuedPublish& publish);
   void await_log(PendingReply pending);
+  /// Whether the client of `pending` should send fewer requests.
+  [[nodiscard]] bool has_backlog(const PendingReply& pending) const;
   void release_replies();
 
   site::LeaderContext& context_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "sched/wait_limit.h"
 #include "txn/coordinator.h"
 
 namespace firmdb::txn {
@@ -13,8 +14,6 @@ constexpr Duration kMaxBacklogAge = 2 * sched::kMaxQueueDelay;
 /// Above this, the CPUs are better spent on the work that a contact cannot serve.
 constexpr double kMaxIndependentShortage = 0.5;
 constexpr int kMaxRefusalsPerPoll = 256;
-/// A client that backs off must leave a queue, or less critical work would start in its gaps.
-constexpr Duration kMinReportedWait = sched::kMaxQueueDelay / 2;
 constexpr std::size_t kWaitersPerReport = 16;
 /// Background runs are admitted for a little less than all of the time, so their queue stays short.
 constexpr int kBackgroundTimePercent = 110;
@@ -93,7 +92,7 @@ std::size_t Admission::count_reported_waiters(const TransactionId& id) const {
     if (const Waiters::Entry* entry = waiters->find_entry(id)) {
       const auto [first, count] = waiters->find_first_entry(entry->criticality, entry->source);
       return count % kWaitersPerReport == 0 &&
-                     context_.node.now.monotonic - first->queued_at > kMinReportedWait
+                     context_.node.now.monotonic - first->queued_at > sched::kMinReportedWait
                  ? count
                  : 0;
     }

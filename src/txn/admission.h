@@ -67,6 +67,10 @@ class Admission {
   [[nodiscard]] std::size_t count_waiting_firings() const {
     return waiters_.size() + background_waiters_.size() - waiting_transaction_count_;
   }
+  /// The firings and transactions at or above `criticality` that lack only a credit.
+  [[nodiscard]] std::size_t count_waiters(Criticality criticality) const {
+    return waiters_.count_entries(get_rank(criticality));
+  }
   [[nodiscard]] const sched::CreditPool& get_credits() const { return credits_; }
 
  private:
