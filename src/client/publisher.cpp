@@ -523,6 +523,9 @@ void Publisher::handle_response(const PublicationPointer& publication, ShardId s
     queue.pending_row_count -= samples.size();
     publication->keep_first_error(error);
   }
+  // A sample that is sent before its predecessor would be early again.
+  std::ranges::sort(released, {},
+                    [](const auto& entry) { return std::pair(entry.first->id, entry.second); });
   for (const auto& [next, next_shard] : released) {
     send_batches(next, next_shard);
   }

@@ -5,8 +5,6 @@
 namespace firmdb::rules {
 namespace {
 
-constexpr Duration kEventInterval =
-    Duration(std::chrono::seconds(1)) / EventThrottle::kMinEventsPerSecond;
 /// A table that has been quiet can raise the events of this time at once.
 constexpr Duration kBurstTime = std::chrono::milliseconds(200);
 /// Events beyond the minimum rate that found credits delay later ones by at most this.
@@ -18,7 +16,7 @@ constexpr Duration kExemptionTime = std::chrono::minutes(1);
 void EventThrottle::count_event(program::TableId table) {
   const MonotonicTime now = context_.node.now.monotonic;
   MonotonicTime& ready_at = tables_[table].ready_at;
-  ready_at = std::min(std::max(ready_at, now - kBurstTime) + kEventInterval, now + kMaxDelay);
+  ready_at = std::min(std::max(ready_at, now - kBurstTime) + event_interval_, now + kMaxDelay);
 }
 
 void EventThrottle::exempt_table(program::TableId table) {

@@ -10,13 +10,18 @@ namespace firmdb::rules {
 
 class EventThrottle {
  public:
-  /// Each table keeps this many events a second, so a smaller one never waits.
-  static constexpr int kMinEventsPerSecond = 20'000;
+  /// The least rates of each table, so a smaller one never waits. A reading that waits becomes
+  /// stale, while an expiry event is only reported later.
+  static constexpr int kMinReadingsPerSecond = 20'000;
+  static constexpr int kMinExpiriesPerSecond = 2000;
   /// While events wait, their owner polls at least this often.
   static constexpr Duration kPollInterval = std::chrono::milliseconds(1);
 
-  EventThrottle(const site::LeaderContext& context, const FiringLimiter& limiter)
-      : context_(context), limiter_(limiter) {}
+  EventThrottle(const site::LeaderContext& context, const FiringLimiter& limiter,
+                int min_events_per_second)
+      : context_(context),
+        limiter_(limiter),
+        event_interval_(Duration(std::chrono::seconds(1)) / min_events_per_second) {}
 
   /// Counts an event of `table` that matches a rule.
   void count_event(program::TableId table);
@@ -36,6 +41,7 @@ class EventThrottle {
 
   const site::LeaderContext& context_;
   const FiringLimiter& limiter_;
+  Duration event_interval_;
   absl::flat_hash_map<program::TableId, TableTimes> tables_;
 };
 

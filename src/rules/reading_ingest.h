@@ -128,7 +128,7 @@ class ReadingIngest {
   std::vector<program::Datum> rule_cells_;
   SensorCaches caches_;
   TableBacklogs backlogs_;
-  EventThrottle throttle_{context_, episodes_.get_limiter()};
+  EventThrottle throttle_{context_, episodes_.get_limiter(), EventThrottle::kMinReadingsPerSecond};
   MonotonicTime polled_at_;
   std::size_t poll_bytes_ = kMaxPollBytes;
   /// The bytes stored in this poll, plus an equivalent for the rules that they matched.

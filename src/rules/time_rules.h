@@ -73,7 +73,7 @@ class TimeRules {
   sched::TimerQueue<program::Key> expiries_;
   /// The keys of `expiries_` that are due, and wait for a poll with time for their firings.
   std::deque<program::Key> due_keys_;
-  EventThrottle throttle_{context_, episodes_.get_limiter()};
+  EventThrottle throttle_{context_, episodes_.get_limiter(), EventThrottle::kMinExpiriesPerSecond};
   /// The first events that wait for `throttle_`, at most one of each sensor. No queue is empty.
   std::map<program::TableId, std::deque<program::Key>> throttled_keys_;
   /// The recurring events that are due. No lane is empty.
