@@ -32,8 +32,7 @@ bool EventThrottle::is_throttled(program::TableId table, Criticality rank,
   const std::size_t waiter_count = admission.count_waiters(rank);
   // A short queue remains, or less critical work would start in its gaps.
   if ((waiter_count == 0 && !limiter_.is_skipping(rank)) ||
-      waiter_count + queued_count <= admission.get_credits().get_limit() / 2 ||
-      context_.node.policy.is_top(rank)) [[likely]] {
+      waiter_count + queued_count <= admission.get_credits().get_limit() / 2) [[likely]] {
     return false;
   }
   const auto found = tables_.find(table);

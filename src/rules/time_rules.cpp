@@ -93,6 +93,12 @@ void TimeRules::schedule_event(ByteView key, MonotonicTime event_at,
   }
 }
 
+// An event of the top class does not wait, because its refusal runs its contingency.
+bool TimeRules::is_throttled(program::TableId table) const {
+  const Criticality rank = catalog_->get_rank(table);
+  return !context_.node.policy.is_top(rank) && throttle_.is_throttled(table, rank, 0);
+}
+
 void TimeRules::handle_timer(const program::Key& key) {
   const MonotonicTime now = context_.node.now.monotonic;
   Watch* const watch = watches_->find(key);

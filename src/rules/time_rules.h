@@ -54,9 +54,7 @@ class TimeRules {
   void raise_expiry_event(const program::Key& key, WallTime event_time);
   void watch_stored_readings();
   void raise_recurring_event();
-  [[nodiscard]] bool is_throttled(program::TableId table) const {
-    return throttle_.is_throttled(table, catalog_->get_rank(table), 0);
-  }
+  [[nodiscard]] bool is_throttled(program::TableId table) const;
   /// Returns false if all of `throttled_keys_` must wait.
   bool try_raise_throttled_event();
 

@@ -151,5 +151,35 @@ TEST(LastingFloodTest, ReadingsStayFreshAndTheClientRefusesTheExcess) {
   EXPECT_LT(flood.count_refusals(), (25 - 8) * 100 / 4);
 }
 
+/// The parameter is the criticality of the site's top class. The flooded table has rank 0.
+class RepeatedSensorFloodTest : public SensorTest,
+                                public testing::WithParamInterface<Criticality> {};
+
+// Each sensor has several samples in flight, so a refused one is the predecessor of others.
+TEST_P(RepeatedSensorFloodTest, FewSamplesAreReturnedAsEarly) {
+  constexpr int kSensorCount = 2000;
+  faults.slow_cpus(cluster.list_replicas(0), 30us, 10s);
+  for (int step = 0, line = 0; step < 1000; ++step) {
+    if (step % 50 == 0) {
+      submit_sql(0, "CALL shed(0, 0, 1)", {.criticality = GetParam()});
+    }
+    for (int count = 0; count < 8; ++count) {
+      std::vector<Row> rows(100);
+      std::ranges::generate(rows,
+                            [&] { return Row{0, line++ % kSensorCount, 1.0, cluster.get_time()}; });
+      clients[0]->start_request<PublishResult>(&client::ClientCore::publish_readings, "flow",
+                                               std::move(rows));
+    }
+    run_for(1ms);
+  }
+  std::cerr << "1 " << get_counter("readings_accepted") << " " << get_counter("readings_early")
+            << " " << get_counter("publishes_refused") << "\n";  // DEBUG
+  EXPECT_GT(get_counter("readings_accepted"), 100'000);
+  EXPECT_LT(get_counter("readings_accepted"), 600'000);
+  EXPECT_LT(get_counter("readings_early"), get_counter("readings_accepted") / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(TopClasses, RepeatedSensorFloodTest, testing::Values(0, 15));
+
 }  // namespace
 }  // namespace firmdb::sim
