@@ -222,16 +222,31 @@ TEST_F(SilentSensorTest, RecurringExpiriesTakeABoundedShareAndDelayNoOtherRule) 
   EXPECT_EQ(list_outcomes("check_main_line").size(), 6);
 }
 
-TEST_F(SilentSensorTest, ExpiriesWithoutACreditAreSkippedAndRecur) {
-  constexpr int kLineCount = 6000;
-  define(R"(CREATE RULE silent AS ON DELETE TO flow DO ALSO SELECT trigger_transaction(
-              shed_pair(1, -1), criticality => 1, deadline => '100ms', repeat => 'once');)");
-  publish_batch({1}, kLineCount);
-  faults.slow_cpus(cluster.list_replicas(0), 3us, 20s);
-  for (int count = 0; count < 40; ++count) {
-    EXPECT_THAT(run_sql(0, "CALL shed(0, 3, -1)", {100ms, kMaxCriticality}), is_committed());
-    run_for(40ms);
+class ExpiryStormTest : public SensorTest {
+ public:
+  void expire_lines(int line_count, Duration extra_work_time) {
+    define(R"(CREATE RULE silent AS ON DELETE TO flow DO ALSO SELECT trigger_transaction(
+                shed_pair(1, -1), criticality => 1, deadline => '100ms', repeat => 'once');)");
+    publish_batch({1}, line_count);
+    faults.slow_cpus(cluster.list_replicas(0), extra_work_time, 20s);
+    for (int count = 0; count < 40; ++count) {
+      EXPECT_THAT(run_sql(0, "CALL shed(0, 3, -1)", {100ms, kMaxCriticality}), is_committed());
+      run_for(40ms);
+    }
   }
+};
+
+TEST_F(ExpiryStormTest, ExpiriesWithoutACreditWait) {
+  constexpr int kLineCount = 6000;
+  expire_lines(kLineCount, 3us);
+  EXPECT_EQ(get_counter("skipped_firings"), 0);
+  EXPECT_EQ(get_load(3, 1) - kInitialLoad, kLineCount);
+}
+
+// The site cannot serve the burst that EventThrottle passes.
+TEST_F(ExpiryStormTest, ExpiriesWithoutACreditAreSkippedAndRecur) {
+  constexpr int kLineCount = 3000;
+  expire_lines(kLineCount, 12us);
   EXPECT_GT(get_counter("skipped_firings"), 0);
   EXPECT_GT(get_load(3, 1) - kInitialLoad, kLineCount * 8 / 10);
   EXPECT_LE(get_load(3, 1) - kInitialLoad, kLineCount);

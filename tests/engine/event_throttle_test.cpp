@@ -54,9 +54,6 @@ class EventThrottleTest : public SensorTest {
     const Counts first = get_counts();
     publish_readings(rate_per_s, 500ms);
     const Counts last = get_counts();
-    std::cerr << rate_per_s << ": " << last.accepted_count - first.accepted_count << " "
-              << last.commit_count - first.commit_count << " "
-              << last.skipped_count - first.skipped_count << "\n";  // DEBUG
     return {last.accepted_count - first.accepted_count, last.commit_count - first.commit_count,
             last.skipped_count - first.skipped_count};
   }

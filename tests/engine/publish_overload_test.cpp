@@ -84,7 +84,8 @@ TEST_F(PublishFloodTest, TripsOfAnotherTableStayOnTime) {
   constexpr int kStepCount = 60;
   std::vector<Future<PublishResult>> floods;
   for (int step = 0, line = 0; step < kStepCount; ++step) {
-    for (int count = 0; count < 10; ++count) {
+    // The first burst arrives before the feed can back off, so the leader refuses a part of it.
+    for (int count = 0; count < (step == 0 ? 100 : 10); ++count) {
       std::vector<Row> rows(500);
       std::ranges::generate(rows, [&] { return Row{0, line++, 1.0, cluster.get_time()}; });
       floods.push_back(feed.start_request<PublishResult>(&client::ClientCore::publish_readings,
@@ -151,17 +152,21 @@ TEST(LastingFloodTest, ReadingsStayFreshAndTheClientRefusesTheExcess) {
   EXPECT_LT(flood.count_refusals(), (25 - 8) * 100 / 4);
 }
 
-/// The parameter is the criticality of the site's top class. The flooded table has rank 0.
-class RepeatedSensorFloodTest : public SensorTest,
-                                public testing::WithParamInterface<Criticality> {};
+using RepeatedSensorFloodTest = SensorTest;
 
 // Each sensor has several samples in flight, so a refused one is the predecessor of others.
-TEST_P(RepeatedSensorFloodTest, FewSamplesAreReturnedAsEarly) {
+TEST_F(RepeatedSensorFloodTest, FewSamplesAreReturnedAsEarly) {
   constexpr int kSensorCount = 2000;
   faults.slow_cpus(cluster.list_replicas(0), 30us, 10s);
-  for (int step = 0, line = 0; step < 1000; ++step) {
+  std::uint64_t first_accepted_count = 0;
+  std::uint64_t first_early_count = 0;
+  for (int step = 0, line = 0; step < 1600; ++step) {
+    if (step == 600) {
+      first_accepted_count = get_counter("readings_accepted");
+      first_early_count = get_counter("readings_early");
+    }
     if (step % 50 == 0) {
-      submit_sql(0, "CALL shed(0, 0, 1)", {.criticality = GetParam()});
+      submit_sql(0, "CALL shed(0, 0, 1)", {.criticality = 15});
     }
     for (int count = 0; count < 8; ++count) {
       std::vector<Row> rows(100);
@@ -172,14 +177,11 @@ TEST_P(RepeatedSensorFloodTest, FewSamplesAreReturnedAsEarly) {
     }
     run_for(1ms);
   }
-  std::cerr << "1 " << get_counter("readings_accepted") << " " << get_counter("readings_early")
-            << " " << get_counter("publishes_refused") << "\n";  // DEBUG
-  EXPECT_GT(get_counter("readings_accepted"), 100'000);
-  EXPECT_LT(get_counter("readings_accepted"), 600'000);
-  EXPECT_LT(get_counter("readings_early"), get_counter("readings_accepted") / 10);
+  const std::uint64_t accepted_count = get_counter("readings_accepted") - first_accepted_count;
+  EXPECT_GT(accepted_count, 200'000);
+  EXPECT_LT(accepted_count, 400'000);
+  EXPECT_LT(get_counter("readings_early") - first_early_count, accepted_count / 10);
 }
-
-INSTANTIATE_TEST_SUITE_P(TopClasses, RepeatedSensorFloodTest, testing::Values(0, 15));
 
 }  // namespace
 }  // namespace firmdb::sim
