@@ -85,7 +85,7 @@ TEST_F(PublishFloodTest, TripsOfAnotherTableStayOnTime) {
   std::vector<Future<PublishResult>> floods;
   for (int step = 0, line = 0; step < kStepCount; ++step) {
     // The first burst arrives before the feed can back off, so the leader refuses a part of it.
-    for (int count = 0; count < (step == 0 ? 100 : 10); ++count) {
+    for (int count = 0; count < (step == 0 ? 300 : 10); ++count) {
       std::vector<Row> rows(500);
       std::ranges::generate(rows, [&] { return Row{0, line++, 1.0, cluster.get_time()}; });
       floods.push_back(feed.start_request<PublishResult>(&client::ClientCore::publish_readings,
