@@ -84,7 +84,7 @@ TEST_F(EventThrottleTest, TableWithinTheMinimumRateKeepsAllReadings) {
   define_storm(1, 14us);
   const Counts counts = measure_storm(kMinRatePerS);
   EXPECT_GT(counts.skipped_count, 0);
-  EXPECT_NEAR(counts.accepted_count, kMinRatePerS / 2, 100);
+  EXPECT_NEAR(counts.accepted_count, kMinRatePerS / 2.0, 100);
 }
 
 TEST_F(EventThrottleTest, TopClassCommitsAtItsCapacity) {
