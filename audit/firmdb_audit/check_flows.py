@@ -236,8 +236,32 @@ def check_episode_firings(history: History) -> Iterator[Violation]:
             yield Violation("retry.missing_firing", f"(site, episode) {episode}")
 
 
+def _list_key_sets(
+    history: History, samples: list[FlowSample], fired_numbers: list[int], first_write_number: int
+) -> list[set[int]]:
+    """Return the feeders of the first write's firing, and of earlier ones with an unknown key.
+
+    No client sees that state. It needs a fault, or a result that is overdue.
+    """
+    end = samples[first_write_number].sampled_at
+    starts = {number: samples[number].sampled_at for number in fired_numbers}
+    numbers = [first_write_number] + [
+        number
+        for number, start in starts.items()
+        if number < first_write_number
+        and (
+            end - start > VALID_FOR_SECONDS - CLOCK_TOLERANCE_SECONDS
+            or any(
+                fault.measure_overlap(start - VALID_FOR_SECONDS, end) for fault in history.faults
+            )
+        )
+    ]
+    ranks = range(SELECTED_FEEDER_COUNT)
+    return [{(number + rank) % ALL_FEEDER_COUNT for rank in ranks} for number in numbers]
+
+
 def check_retries(history: History) -> Iterator[Violation]:
-    """The first write fixes an episode's keys. Each writes once, or is reported as abandoned."""
+    """One firing fixes an episode's keys. Each writes once, or is reported as abandoned."""
     episodes = defaultdict[Row, list[tuple[int, int]]](list)
     for _, _, site, episode, feeder, number in history.get_final_rows("audit_shedding"):
         episodes[site, episode].append((number, feeder))
@@ -246,31 +270,31 @@ def check_retries(history: History) -> Iterator[Violation]:
         for outcome in history.list_outcomes()
         if outcome.is_abandonment and outcome.procedure == "audit_shed"
     )
-    last_episodes = {
-        sample.site: sample.episode for sample in history.flow_samples if sample.episode
-    }
+    samples = _group_samples(history)
+    firings = _group_outcomes(history, "audit_select_feeders", 2)
+    last_episodes = {each.site: each.episode for each in history.flow_samples if each.episode}
     complete_sites = history.list_complete_sites("outcomes")
-    early_episodes = _list_early_episodes(history)
-    for (site, episode), writes in episodes.items():
-        if (site, episode) in early_episodes:
-            continue
-        first_number = min(writes)[0]
-        selected = {
-            (first_number + rank) % ALL_FEEDER_COUNT for rank in range(SELECTED_FEEDER_COUNT)
-        }
-        write_counts = Counter(feeder for _, feeder in writes)
-        description = f"episode {episode} of site {site} wrote (number, feeder) {sorted(writes)}"
-        if max(write_counts.values()) > 1:
+    for site, episode in sorted(episodes.keys() - _list_early_episodes(history)):
+        writes = sorted(episodes[site, episode])
+        written = Counter(feeder for _, feeder in writes)
+        feeders = range(ALL_FEEDER_COUNT)
+        reported = Counter({each: report_counts[site, f"{episode}/{each}"] for each in feeders})
+        description = (
+            f"episode {episode} of site {site} wrote (number, feeder) {writes}, "
+            f"and reported {list(reported.elements())}"
+        )
+        if max(written.values()) > 1:
             yield Violation("retry.repeated_key", description)
-        if not selected.issuperset(write_counts):
+        elif max((written + reported).values()) > 1:
+            yield Violation("retry.wrong_abandonment", description)
+        if site not in complete_sites:
+            continue
+        fired_numbers = [outcome.arguments[2] for outcome in firings[site, episode]]
+        key_sets = _list_key_sets(history, samples[site], fired_numbers, writes[0][0])
+        key_sets = [keys for keys in key_sets if keys.issuperset(written)]
+        # The feed can stop before its last episode ends.
+        has_ended = episode < last_episodes[site]
+        if not key_sets:
             yield Violation("retry.key_not_fixed", description)
-        for feeder in selected:
-            report_count = report_counts[site, f"{episode}/{feeder}"]
-            is_written = feeder in write_counts
-            if report_count + is_written > 1:
-                description = f"{description}; feeder {feeder} has {report_count} reports"
-                yield Violation("retry.wrong_abandonment", description)
-            # The feed can stop before its last episode ends.
-            has_ended = site in complete_sites and episode < last_episodes[site]
-            if has_ended and not report_count and not is_written:
-                yield Violation("retry.unreported_failure", f"{description}, but not {feeder}")
+        elif has_ended and not any(keys.issubset(written + reported) for keys in key_sets):
+            yield Violation("retry.unreported_failure", description)

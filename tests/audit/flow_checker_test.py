@@ -3,7 +3,14 @@
 import unittest
 
 from firmdb_audit import check_flows
-from firmdb_audit.history import FlowSample, History, Operation, StreamedOutcome, StreamLog
+from firmdb_audit.history import (
+    FlowSample,
+    History,
+    Interval,
+    Operation,
+    StreamedOutcome,
+    StreamLog,
+)
 
 CHECKS = (
     check_flows.check_windows,
@@ -133,6 +140,13 @@ class FlowTest(unittest.TestCase):
     def test_retry_adds_key(self):
         self.sheddings.append((0, "c", 0, 1, 1, 6))
         self.assert_violations("retry.key_not_fixed")
+
+    def test_earlier_firing_fixes_the_keys_only_after_a_fault(self):
+        self.sheddings[:] = [(0, "a", 0, 1, 2, 2), (0, "b", 0, 1, 0, 5)]
+        self.add_abandonment("1/1")
+        self.assert_violations("retry.key_not_fixed")
+        self.history.faults.append(Interval(0, 0.1))
+        self.assert_violations()
 
     def test_written_key_is_reported(self):
         self.add_abandonment("1/3")
