@@ -92,6 +92,11 @@ Duration OutcomeRequester::get_home_silence(const PreparedVote& vote) const {
   if (home == port_.get_shard()) {
     return {};
   }
+  // Such a leader usually resumes, and an early recovery would abort attempts that can still
+  // commit.
+  if (port_.node.topology.contains(home) && port_.router.get_stall_allowance(home) > Duration()) {
+    return port_.router.get_outage(home);
+  }
   const Duration silence = port_.router.get_unexplained_silence(home);
   return silence < kMaxLiveSilence ? std::max(silence, port_.router.get_outage(home)) : silence;
 }
