@@ -22,9 +22,12 @@ replication::ReplicaOptions make_replica_options(const ShardOptions& options) {
 
 void update_replica_delays(site::NodeContext& node, const replication::Replica& replica) {
   node.replica_round_trip = replica.get_shard_round_trip();
-  // A wait for a CPU is no stall to tolerate, because shedding shortens it.
-  node.recurring_stall_time = std::chrono::floor<Duration>(replica.get_recurring_stall_time() *
-                                                           (1 - node.network.get_cpu_shortage()));
+  // A wait for a CPU is no stall to tolerate, because shedding shortens it. The result stays above
+  // 0, which tells the sites that this leader stalls.
+  const Duration stall_time = replica.get_recurring_stall_time();
+  node.recurring_stall_time =
+      std::max(std::chrono::floor<Duration>(stall_time * (1 - node.network.get_cpu_shortage())),
+               std::min(stall_time, Duration(1)));
 }
 
 }  // namespace

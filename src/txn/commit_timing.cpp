@@ -43,7 +43,7 @@ CommitTiming estimate_timing(const DeciderDelays& deciders, Duration round_trip,
   const Duration inquiry_lead = relayed_round_trip + log_time + clock_error - kAnswerGrace;
   if (!has_witnesses) {
     const Duration control_lead = log_time + std::max({clock_error, release_lead, inquiry_lead});
-    return {round_trip, control_lead - log_time, control_lead, log_time};
+    return {round_trip, control_lead - log_time, control_lead, control_lead, log_time};
   }
   // The first witness waits half of `nearer` for a proposal, runs a ballot with the second, and
   // tells a participant. The path through home bounds that last leg.
@@ -54,19 +54,30 @@ CommitTiming estimate_timing(const DeciderDelays& deciders, Duration round_trip,
   const Duration answer_lead = protocol::kAnswerMargin - kAnswerGrace;
   const Duration relay_lead =
       relayed_revocation_time + (can_recover ? answer_lead : std::max(answer_lead, release_lead));
-  // The second witness accepts a proposal until the first one has logged its ballot. A revocation
-  // can collide with that ballot, so it must not be due before both acceptances are overdue.
-  const Duration control_lead = std::max({decide_time, recovery_lead - log_time,
-                                          revocation_lead + (7 * farther / 4) + log_time,
-                                          relay_lead + log_time + decide_time});
+  // The second witness accepts a proposal until the first one has logged its ballot.
+  const Duration fault_free_lead = std::max(decide_time, recovery_lead - log_time);
+  // A revocation can collide with that ballot, so it must not be due before both acceptances are
+  // overdue.
+  const Duration control_lead =
+      std::max({fault_free_lead, revocation_lead + (7 * farther / 4) + log_time,
+                relay_lead + log_time + decide_time});
   return {round_trip,
           recovery_lead,
           control_lead,
+          fault_free_lead,
           decide_time,
           revocation_lead,
           relayed_revocation_time + std::max(answer_lead, release_lead),
           can_recover ? Duration() : farther + log_time,
           true};
+}
+
+void waive_reserve_under_stalls(bool is_top_class, CommitTiming& timing, ShardDelays& delays) {
+  // A failover between sites takes longer than most stalls.
+  if (is_top_class && delays.has_recurring_stalls && !delays.spans_sites()) {
+    timing.control_lead = timing.fault_free_lead;
+    delays.ignore_failovers();
+  }
 }
 
 Duration add_queueing_delay(const DeciderDelays& deciders, Duration base_lead, bool is_top_class) {

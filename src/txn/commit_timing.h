@@ -15,6 +15,8 @@ struct CommitTiming {
   Duration recovery_lead{};
   /// The time from the control point to the deadline.
   Duration control_lead{};
+  /// The same if no link to a witness is cut, so that no revocation is needed.
+  Duration fault_free_lead{};
   /// The time from the control point to the logged decision.
   Duration decide_time{};
   /// With witnesses, home must revoke a proposal this long before the deadline.
@@ -54,6 +56,11 @@ DeciderDelays measure_decider_delays(const site::LeaderPort& port,
 /// is cut.
 CommitTiming estimate_timing(const DeciderDelays& deciders, Duration round_trip = {},
                              Duration relayed_round_trip = {});
+
+/// Removes the time for a failover or a cut link from `timing` and `delays`, if they are those of a
+/// top-class attempt whose leaders have recurring stalls. Such stalls already exceed that time, and
+/// it would abort most attempts that they delay: journal/reserve-under-stalls.md.
+void waive_reserve_under_stalls(bool is_top_class, CommitTiming& timing, ShardDelays& delays);
 
 /// Extends `base_lead`, a control lead at base delays, for the present delay of a decision.
 Duration add_queueing_delay(const DeciderDelays& deciders, Duration base_lead, bool is_top_class);

@@ -341,9 +341,10 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
           ? std::min(attempt.header.deadline, info.event_time + *effects.inline_deadline)
           : attempt.header.deadline;
   const DeciderDelays& deciders = cache.get_decider_delays(witnesses);
-  const CommitTiming timing = estimate_timing(deciders, min_round_trip, relayed_round_trip);
+  CommitTiming timing = estimate_timing(deciders, min_round_trip, relayed_round_trip);
 
   const bool is_top_class = context_.node.policy.is_top(attempt.header.criticality);
+  waive_reserve_under_stalls(is_top_class, timing, delays);
   ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, timing, delays,
                                               info.id.is_from_client());
   leads.attempt_lead = add_queueing_delay(deciders, leads.attempt_lead, is_top_class);

@@ -38,11 +38,13 @@ bool has_granted_lock(const ReadSet& reads) {
 }  // namespace
 
 void Execution::set_initial_control_point(Transaction& transaction) {
-  const CommitTiming timing = estimate_timing(decider_.get_delays().get_decider_delays({}));
+  CommitTiming timing = estimate_timing(decider_.get_delays().get_decider_delays({}));
   ShardDelays delays = decider_.get_delays().get_home_delays();
   if (transaction.is_declared_read_only()) {
     delays.ignore_failovers();
   }
+  waive_reserve_under_stalls(context_.node.policy.is_top(transaction.get_criticality()), timing,
+                             delays);
   const Duration reserve = transaction.get_contingency_reserve();
   const WallTime deadline = transaction.info.deadline - reserve;
   const Duration lead = std::max(

@@ -45,6 +45,8 @@ void ShardDelays::add_shard(const site::LeaderPort& port, ShardId shard) {
                                     : Duration();
     failover_time = std::max(failover_time, election_time + extra_time - saved_time);
   }
+  has_recurring_stalls =
+      has_recurring_stalls || port.router.get_stall_allowance(shard) > Duration();
   reserved_time = failover_time * port.node.options.reserved_failover_count;
   write_time = std::max(port.log.get_base_latency(),
                         spans_sites() ? replica_round_trip + kSyncTime : Duration());

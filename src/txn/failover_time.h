@@ -17,6 +17,8 @@ struct ShardDelays {
   Duration write_time{};
   /// From home's leader to its farthest follower, one way; 0 unless home spans sites.
   Duration successor_delay{};
+  /// The leader of one of them has recurring stalls that outlast an election timeout.
+  bool has_recurring_stalls = false;
 
   ShardDelays() = default;
   /// `home` is the shard of `port`.
@@ -29,6 +31,7 @@ struct ShardDelays {
     failover_time = std::max(failover_time, other.failover_time);
     reserved_time = std::max(reserved_time, other.reserved_time);
     write_time = std::max(write_time, other.write_time);
+    has_recurring_stalls = has_recurring_stalls || other.has_recurring_stalls;
   }
   /// For a transaction whose client can answer by itself if a leader fails.
   void ignore_failovers() { failover_time = reserved_time = {}; }
