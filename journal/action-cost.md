@@ -201,4 +201,4 @@ The actors are about half of such a leader, so removing all of their work for an
 They sum to a tenth. A leader's profile has over a hundred parts of 0.1 to 0.8 us.
 
 One cost grows under overload: `OutcomeStore::find_outcome()` scans its ring. It took 27% of the servers' time in one run in which
-overloaded clients asked for their unknown outcomes. It has no index yet.
+overloaded clients asked for their unknown outcomes. `event-throttle.md` has the fix.
