@@ -44,7 +44,8 @@ The fourth row is the price of an exemption: fresh readings, and a quarter of th
 
 **Wrong guess:** the top class should keep all of its readings. Its backlog then settled at a delay at which every firing was overdue.
 
-On processes, with 70,000 and 350,000 offered, commits went from 12,000 to 21,000 and 8,000 to 10,000 a second, with over 10,000 late outcomes at the higher rate, to 51,000 and 31,000, with none.
+On processes, two alternating pairs at 300,000 offered committed 9,900 and 10,200 a second before, with 7,508 and 0 late outcomes, and 33,600 and 28,200 after, with none.
+At 70,000 offered, two runs before had 12,000 and 21,000, and one after had 51,000.
 
 ## Readings
 
@@ -67,6 +68,10 @@ to it after a refusal halved that, but accepted 184,000 rows instead of 236,000,
 
 A first expiry event was made or skipped at once, so a load's end left hundreds of thousands to skip. They now wait in one queue for each table, under the same throttle, and at most one for each sensor.
 In the simulator, 150,000 events at 100,000 a second cause no skip and no failure, at capacities of 92,000 and 45,000.
+
+On processes, skips fell from 273,000 to 18,000 at 100,000 offered, and from 172,000 to 8,000 at 250,000. **Recovery did not improve:** 1.8 and 2.1 s. The events drain for longer than the benchmark
+watches, and some firing fails in that time. Stalls of this host may be the cause. So may the queue: its length is bounded by estimated credits, and once it takes over 25 ms to serve, its oldest entries
+starve. I did not tell these apart. Throttling also while the oldest waiter is over 12 ms old is untried.
 
 **Wrong guess:** the same minimum rate would do. Its burst of 4,000 events alone caused 1,321 skips. A waiting expiry loses nothing, so its minimum is 2,000 a second.
 
