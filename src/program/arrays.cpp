@@ -1,10 +1,12 @@
 #include "program/arrays.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <cstring>
 
 #include "program/lookups.h"
+#include "program/numeric.h"
 #include "program/operators.h"
 #include "program/row_store.h"
 #include "program/value_text.h"
@@ -194,7 +196,9 @@ Datum test_containment(Execution& execution, Datum subject, std::string_view lit
     return is_found;
   };
   const bool is_zero = subject.kind == DatumKind::kDouble && subject.real == 0;
-  if (is_zero ? has_token("0") || has_token("-0") : has_token(format_element(to_value(subject)))) {
+  const std::string token = subject.kind == DatumKind::kNumeric ? format_without_scale(subject)
+                                                                : format_element(to_value(subject));
+  if (is_zero ? has_token("0") || has_token("-0") : has_token(token)) {
     return make_boolean(true);
   }
   return has_token(kNullToken) ? Datum() : make_boolean(false);
@@ -229,6 +233,12 @@ Datum cast_to_array(Execution& execution, std::string_view literal, Type type) {
   const std::span elements = list_elements(execution, make_text(literal), type);
   return execution.error ? make_unknown()
                          : store_literal(execution, format_array(to_row(elements)));
+}
+
+Datum normalize_zeros(Execution& execution, Datum array) {
+  // No other token ends in -0: an exponent is never 0.
+  return store_literal(execution, absl::StrReplaceAll({array.text, array.text_bytes},
+                                                      {{"-0,", "0,"}, {"-0}", "0}"}}));
 }
 
 Datum apply_array_operator(Execution& execution, Operation operation, Type type, Datum left,

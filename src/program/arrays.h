@@ -1,5 +1,6 @@
 // One-dimensional arrays. Their datum is text: PostgreSQL's array literal in its canonical form, so
-// equal elements have equal bytes, and an array is an argument or a result like any text.
+// equal elements other than 0 and -0 have equal bytes, and an array is an argument or a result like
+// any text.
 #pragma once
 
 #include "program/execution.h"
@@ -15,6 +16,9 @@ Datum cast_to_array(Execution& execution, std::string_view literal, Type type);
 /// `array` is of the array type `type`, and known. NULL has no elements. The result is in the
 /// arena, and incomplete after an error.
 std::span<const Datum> list_elements(Execution& execution, Datum array, Type type);
+
+/// Operation::kNormalizeZeros, for a known `array` that is not NULL.
+Datum normalize_zeros(Execution& execution, Datum array);
 
 /// Operation::kArrayItem to Operation::kSubscript, for known operands that may be NULL.
 Datum apply_array_operator(Execution& execution, Operation operation, Type type, Datum left,

@@ -110,6 +110,8 @@ enum class Operation : std::uint8_t {
   kRepeat,
   kLower,
   kUpper,
+  /// An array of doubles with 0 for each -0, so that equal arrays have equal bytes.
+  kNormalizeZeros,
 };
 
 /// A set of columns. The last bit stands for all columns from kLastMaskBit on.

@@ -197,4 +197,13 @@ std::string format_numeric(Datum value) {
                           : format_value(get_non_finite_value(value));
 }
 
+std::string format_without_scale(Datum numeric) {
+  std::string text = format_numeric(numeric);
+  if (text.find('.') != std::string::npos) {
+    const std::size_t last_index = text.find_last_not_of('0');
+    text.resize(text[last_index] == '.' ? last_index : last_index + 1);
+  }
+  return text;
+}
+
 }  // namespace firmdb::program

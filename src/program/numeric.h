@@ -22,5 +22,7 @@ Datum cast_from_numeric(Execution& execution, Datum value, Type type);
 /// NaN is the largest value.
 int compare_numerics(Datum left, Datum right);
 std::string format_numeric(Datum value);
+/// Equal values have equal text, which for an integer is that of a bigint.
+std::string format_without_scale(Datum numeric);
 
 }  // namespace firmdb::program

@@ -53,6 +53,8 @@ Datum apply_operator(Execution& execution, Operation operation, Type type, Datum
       return apply_arithmetic(execution, Operation::kAdd, type, left, right);
     case Operation::kCast:
       return cast_datum(execution, left, type);
+    case Operation::kNormalizeZeros:
+      return normalize_zeros(execution, left);
     case Operation::kTrigonometric:
     case Operation::kAtan2:
     case Operation::kAtan2Degrees:

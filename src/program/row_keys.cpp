@@ -7,18 +7,6 @@
 #include "program/row_store.h"
 
 namespace firmdb::program {
-namespace {
-
-std::string format_without_scale(Datum numeric) {
-  std::string text = format_numeric(numeric);
-  if (text.find('.') != std::string::npos) {
-    const std::size_t last_index = text.find_last_not_of('0');
-    text.resize(text[last_index] == '.' ? last_index : last_index + 1);
-  }
-  return text;
-}
-
-}  // namespace
 
 const Datum* evaluate_for_rows(Execution& execution, const ExpressionList& expressions,
                                std::span<const RowView> rows) {

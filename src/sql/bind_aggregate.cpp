@@ -18,7 +18,7 @@ struct AggregateInput {
 Expression* add_aggregate(Scope& scope, const AggregateInput& input, program::Aggregate aggregate) {
   Query& query = *scope.aggregating_query;
   const Position position = aggregate.argument->position;
-  aggregate.distinct_value = input.is_distinct ? input.value : nullptr;
+  aggregate.distinct_value = input.is_distinct ? make_equality_key(scope, input.value) : nullptr;
   const auto is_same = [&](const program::Aggregate& other) {
     return other.operation == aggregate.operation && other.type == aggregate.type &&
            other.initial_value.kind == aggregate.initial_value.kind &&

@@ -64,6 +64,12 @@ void check_ordered_type(Type type, Position position) {
   }
 }
 
+const Expression* make_equality_key(Scope& scope, const Expression* value) {
+  return value->type == program::get_array_type(Type::kDouble)
+             ? make_operation(scope, Operation::kNormalizeZeros, value->type, {value})
+             : value;
+}
+
 const Expression* bind_subscript(Scope& scope, const Node& node) {
   const std::vector<Node> indexes = node["indirection"].get_items();
   if (indexes.size() != 1 || !indexes[0]["uidx"] || indexes[0]["is_slice"]) {
@@ -91,6 +97,10 @@ const Expression* make_containment_test(Scope& scope, const Expression* subject,
                                         const Expression* array) {
   array = require_array(scope, array, get_storable_type(*subject));
   Type type = get_element_type(array->type);
+  if (subject->type == kNumericType && program::is_integer_type(type)) {
+    // As doubles, different integers above 2^53 would be equal.
+    return make_operation(scope, Operation::kArrayContains, Type::kBoolean, {array, subject});
+  }
   if (program::is_number_type(type) && program::is_number_type(subject->type)) {
     type = get_wider_type(type, get_storable_type(*subject));
   }

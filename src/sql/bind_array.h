@@ -14,6 +14,9 @@ const Expression* require_array(Scope& scope, const Expression* array, Type elem
 /// Rejects an array, because its literal does not have its order.
 void check_ordered_type(Type type, Position position);
 
+/// Returns what to compare or hash in place of `value`, which may have any type.
+const Expression* make_equality_key(Scope& scope, const Expression* value);
+
 /// Operation::kArrayItem, and the type of the array of such items.
 std::pair<const Expression*, Type> make_array_item(Scope& scope, const Expression* element);
 /// `left || right`, of which at least one is an array.

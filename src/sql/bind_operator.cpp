@@ -104,7 +104,9 @@ const Expression* try_make_uniform(Scope& scope, Operation operation, Expression
       (are_numbers || left == right ||
        (program::is_array_type(left) && program::is_array_type(right)))) {
     unify_types(scope, operands);
-    return make_operation(scope, operation, Type::kBoolean, std::move(operands));
+    return make_operation(
+        scope, operation, Type::kBoolean,
+        {make_equality_key(scope, operands[0]), make_equality_key(scope, operands[1])});
   }
   Type common = get_wider_type(left, right);
   if ((operation == kDivide || operation == kPower) &&
@@ -241,7 +243,7 @@ const Expression* bind_nullif(Scope& scope, const Node& node) {
   null->is_numeric = operands[1]->is_numeric;
   return make_operation(
       scope, kCase, type,
-      {make_operation(scope, kEqual, Type::kBoolean, operands), null, operands[0]});
+      {make_binary(scope, node.get_position(), "=", operands[0], operands[1]), null, operands[0]});
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include "sql/bind_array.h"
 #include "sql/bind_rule_input.h"
 #include "sql/query_compiler.h"
 
@@ -70,8 +71,8 @@ const Expression* bind_subquery(Scope& scope, const Node& node) {
   for (std::size_t index = 0; index < subject.size(); ++index) {
     std::array pair{subject[index], outputs[index]};
     unify_types(scope, pair);
-    operands.push_back(pair[0]);
-    outputs[index] = pair[1];
+    operands.push_back(make_equality_key(scope, pair[0]));
+    outputs[index] = make_equality_key(scope, pair[1]);
   }
   if (subquery.kind != SubqueryKind::kIn && query->limit == nullptr) {
     // The second row of a scalar subquery is an error.

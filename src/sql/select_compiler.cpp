@@ -45,6 +45,9 @@ std::string_view find_own_name(const Node& node, bool uses_else_name) {
   if (type == "A_ArrayExpr" || type == "A_Indirection") {
     return type == "A_ArrayExpr" ? "array" : find_own_name(node["arg"], uses_else_name);
   }
+  if (type == "A_Expr" && node["kind"].get_text() == "AEXPR_NULLIF") {
+    return "nullif";
+  }
   return type == "CoalesceExpr" ? "coalesce" : "";
 }
 
@@ -395,6 +398,12 @@ CompiledQuery compile_select(Scope& scope, const Node& statement,
     results.push_back(query.having);
   }
   check_grouping(scope.row_sources, query, results);
+  for (const Expression*& key : query.distinct_keys) {
+    key = make_equality_key(scope, key);
+  }
+  for (SortKey& key : query.group_keys) {
+    key.value = make_equality_key(scope, key.value);
+  }
   add_used_columns(query, results);
   add_used_columns(query, program::list_key_values(query.group_keys));
   query.can_limit_reads = can_limit_reads(query);

@@ -139,6 +139,24 @@ SELECT ('{}'::int[] || NULL::int[])::text, (NULL::int[] || NULL::int[])::text, (
 
 SELECT cardinality('{}'::int[]), cardinality(NULL::int[]), cardinality(ARRAY['a,b', NULL]), ARRAY[1, 2] = '{1, 2}', ARRAY[1] <> ARRAY[2]
 
+SELECT ARRAY[0.0] = ARRAY[-0.0], ARRAY[1.0] = ARRAY[1.00], ARRAY[1.50] <> '{1.5}', 1.0 = ANY (ARRAY[1.00, 2]), '{NaN,NULL}'::float8[] = '{nan,NULL}', '{-NaN}'::float8[] = '{NaN}'
+
+SELECT 'NaN'::float8 = ANY ('{NaN}'), 'inf'::float8 * ratio = ANY ('{NaN,Infinity}'), ARRAY['inf'::float8 * ratio] = '{NaN}', -ratio <> ALL ('{0}') FROM bus ORDER BY site, id
+
+SELECT '{1 day}'::interval[] = '{24:00:00}', '{"2020-01-01 01:00+01"}'::timestamptz[] = '{"2020-01-01 00:00+00"}', '{-0,+1}'::int[] = '{0,01}', '{yes}'::boolean[] = '{t}', ARRAY['-0'] = ARRAY['0']
+
+SELECT ARRAY[-ratio] = ARRAY[ratio], ARRAY[-ratio] IS DISTINCT FROM '{0}', ARRAY[-ratio] IN ('{0}', '{-2}'), nullif(ARRAY[-ratio], '{0}')::text, CASE ARRAY[-ratio] WHEN ARRAY[ratio] THEN 1 END FROM bus ORDER BY site, id
+
+SELECT (n + 9007199254740992.0) = ANY ('{9007199254740992,9007199254740996}'::bigint[]), (n * 0.50) = ANY ('{0,1,NULL}'::int[]) FROM bus ORDER BY site, id
+
+SELECT count(DISTINCT ARRAY[ratio * 0]), count(*) FILTER (WHERE ARRAY[-ratio] IN (SELECT ARRAY[l.ratio] FROM line l)) FROM bus
+
+SELECT count(*) FROM (SELECT DISTINCT ARRAY[ratio * 0] FROM bus) zeros
+
+SELECT count(*) FROM bus GROUP BY ARRAY[ratio * 0] ORDER BY 1
+
+SELECT count(*) FROM (SELECT ARRAY[-ratio] AS a FROM bus) b JOIN (SELECT ARRAY[ratio] AS a FROM line) l USING (a)
+
 SELECT id, (ARRAY['a', 'b,c', NULL, 'd'])[id], (ARRAY[ratio, n])[n] FROM bus ORDER BY site, id
 
 SELECT n = ANY ('{1,2}'), n = ANY ('{1,NULL}'), n = ANY ('{}'), n = ANY (NULL::int[]), n <> ALL ('{1,2}'), n <> ALL ('{1,NULL}') FROM bus ORDER BY site, id

@@ -96,6 +96,23 @@ TEST_F(ArrayTest, VariablesAndOutputParametersHoldArrays) {
   EXPECT_EQ(database.run_query("CALL square_twice(NULL)"), "{9,1,3,0.5}");
 }
 
+TEST_F(ArrayTest, NegativeZeroEqualsZeroAndKeepsItsText) {
+  const std::string arrays =
+      "(SELECT ARRAY[z, 1e-10, z] AS a FROM unnest('{-0,0}'::float8[]) z) arrays";
+  for (const auto& [query, expected] : {
+           std::pair("SELECT a::text FROM {}", "{-0,1e-10,-0}; {0,1e-10,0}"),
+           {"SELECT count(*) FROM {} WHERE a = '{{0,1e-10,-0}}'", "2"},
+           {"SELECT count(*) FROM {} WHERE a IS DISTINCT FROM '{{0,1e-10,0}}'", "0"},
+           {"SELECT count(nullif(a, '{{0,1e-10,0}}')) FROM {}", "0"},
+           {"SELECT count(*) FROM {} WHERE a IN (SELECT '{{-0,1e-10,0}}'::float8[])", "2"},
+           {"SELECT count(DISTINCT a) FROM {}", "1"},
+           {"SELECT DISTINCT a FROM {}", "{-0,1e-10,-0}"},
+           {"SELECT a, count(*) FROM {} GROUP BY a", "{-0,1e-10,-0}|2"},
+       }) {
+    EXPECT_EQ(database.run_query(fmt::format(fmt::runtime(query), arrays)), expected) << query;
+  }
+}
+
 TEST_F(ArrayTest, TextsSurviveTheirLiteral) {
   const Row texts{"", "null", "a,b", " {x} ", R"(q"\)", "é", Null{}};
   const Transaction query =
