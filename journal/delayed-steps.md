@@ -18,3 +18,9 @@ I left that: the arming had been sent before the disarming was answered, and ano
 pass over all firings for each disarmed rule. After an answered disarming, the cancellations precede any arming in the log.
 
 No message and no commit rule changed, so the Spin models did not. The simulator's variant `signals` checks the steps through failovers and short disarmings.
+
+## Steps in a backup
+
+A backup had the episode, in which scheduling counts as a write, but not the step. So after a restore nothing ran and nothing was reported. Running it was rejected: the saved cluster has usually run it,
+and a second reclosing is a wrong action. The restore records a `canceled` outcome and prints a warning instead. Steps have no versions, so the backup lists them before the rows, for those
+that run while it reads, and after them, for those whose parent's outcome was not logged yet.

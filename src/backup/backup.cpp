@@ -84,6 +84,8 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
   BackupSummary summary{header.timestamp, header.catalog.definitions.size(), 0,
                         list_warnings(header)};
   copy_table(client, *snapshot.get_tables().find_table(program::kHoldOffsTable), snapshot, writer);
+  // Steps have no versions. This scan has those that run while the rows are read.
+  copy_table(client, {.name = std::string(protocol::kStepTable)}, snapshot, writer);
   for (const auto& table : snapshot.get_tables().tables) {
     if (table->kind == program::TableKind::kDurable) {
       summary.row_count += copy_table(client, *table, snapshot, writer);
@@ -91,6 +93,7 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
   }
   // By now, each home has logged the outcomes of the commits in the snapshot.
   copy_table(client, {.name = std::string(protocol::kEpisodeTable)}, snapshot, writer);
+  copy_table(client, {.name = std::string(protocol::kStepTable)}, snapshot, writer);
   if (client.get_history_loss_count() != history_loss_count) {
     throw std::runtime_error("a site was erased or returned to older files during the backup");
   }

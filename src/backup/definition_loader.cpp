@@ -61,6 +61,18 @@ void DefinitionLoader::send_marks(Timestamp timestamp, int max_attempt_count) {
   }
 }
 
+std::size_t DefinitionLoader::cancel_steps(std::vector<RowBatch> batches) {
+  absl::flat_hash_set<std::string> ids;
+  for (RowBatch& batch : batches) {
+    // Both scans can have a step, and so can the source and the home of its handoff.
+    std::erase_if(batch.rows, [&](const Row& row) {
+      return !ids.insert(std::get<std::string>(row.at(protocol::StepColumn::kId))).second;
+    });
+    send_episodes(client_, std::move(batch.rows));
+  }
+  return ids.size();
+}
+
 void DefinitionLoader::load_other_definitions(std::vector<RowBatch> episodes) {
   load_schema(Kind::kProcedure);
   const absl::flat_hash_set<program::RuleId> disarmed_ids(header_.disarmed_rules.begin(),

@@ -99,15 +99,21 @@ class ViolationReport {
 };
 
 /// Returns the episodes, which need the ids of their rules.
-std::vector<RowBatch> load_rows(Client& client, const program::Catalog& catalog,
-                                BackupReader& reader, BackupSummary& summary) {
+std::vector<RowBatch> load_rows(Client& client, DefinitionLoader& definitions, BackupReader& reader,
+                                BackupSummary& summary) {
+  const program::Catalog& catalog = definitions.get_catalog();
   std::vector<RowBatch> episodes;
+  std::vector<RowBatch> steps;
   RowLoader loader(client);
   ViolationReport report;
   while (std::optional<RowBatch> batch = reader.read_batch()) {
     const program::Table* const table = catalog.find_table(batch->table);
     if (table == nullptr && batch->table == protocol::kEpisodeTable) {
       episodes.push_back(std::move(*batch));
+      continue;
+    }
+    if (table == nullptr && batch->table == protocol::kStepTable) {
+      steps.push_back(std::move(*batch));
       continue;
     }
     if (table == nullptr) {
@@ -127,6 +133,12 @@ std::vector<RowBatch> load_rows(Client& client, const program::Catalog& catalog,
   }
   loader.wait_for_commits();
   report.append_warnings(summary.warnings);
+  if (const std::size_t step_count = definitions.cancel_steps(std::move(steps)); step_count > 0) {
+    summary.warnings.push_back(
+        fmt::format("delayed steps that were pending during the backup do not run ({} in all); "
+                    "firmdb_transactions lists them with the reason canceled",
+                    step_count));
+  }
   return episodes;
 }
 
@@ -146,8 +158,7 @@ BackupSummary restore_backup(Client& client, const std::filesystem::path& path) 
   definitions.mark_sites_restored();
   definitions.load_tables();
   try {
-    definitions.load_other_definitions(
-        load_rows(client, definitions.get_catalog(), reader, summary));
+    definitions.load_other_definitions(load_rows(client, definitions, reader, summary));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "{}; the restore is incomplete: repeat it on empty data directories", error.what()));

@@ -493,8 +493,16 @@ struct EpisodeColumn {
   enum : std::uint8_t { kSite, kRule, kTable, kState, kFirstKeyColumn };
 };
 
+/// The same for the pending delayed steps.
+inline constexpr std::string_view kStepTable = "firmdb steps";
+
+struct StepColumn {
+  enum : std::uint8_t { kSite, kId, kDescription, kCount };
+};
+
 /// Administrators only. Adds those rows of kEpisodeTable whose sensors the shard owns, with the ids
-/// that their rules are about to get.
+/// that their rules are about to get. A site's first shard records an outcome for each row of
+/// kStepTable.
 struct RestoreEpisodes {
   RequestId request_id = 0;
   std::vector<Row> rows;

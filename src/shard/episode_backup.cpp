@@ -1,5 +1,7 @@
 #include "shard/episode_backup.h"
 
+#include <fmt/format.h>
+
 #include "program/key.h"
 #include "program/rule_set.h"
 #include "program/shard_map.h"
@@ -9,6 +11,7 @@ namespace firmdb::shard {
 namespace {
 
 using protocol::EpisodeColumn;
+using protocol::StepColumn;
 using state::KeyState;
 
 // The field order of these two structs is part of the backup format.
@@ -134,6 +137,36 @@ std::optional<state::RestoredEpisodeRecord> make_record(const site::LeaderContex
            load_episode(*saved, static_cast<program::RuleId>(*rule), *table, context.node)}};
 }
 
+/// Returns nullopt unless `row` is a well-formed row of protocol::kStepTable.
+std::optional<state::Description> decode_step(const Row& row) {
+  const auto* const encoded = row.size() == StepColumn::kCount
+                                  ? std::get_if<std::string>(&row[StepColumn::kDescription])
+                                  : nullptr;
+  auto step = encoded != nullptr ? decode_bytes<state::Description>(*encoded) : std::nullopt;
+  return step && step->info.criticality <= kMaxCriticality ? step : std::nullopt;
+}
+
+/// The saved cluster's ids mean nothing in this one, so the outcome has a new one.
+void cancel_step(site::LeaderContext& context, txn::FiringFactory& firings,
+                 state::Description step) {
+  const WallTime now = context.node.now.wall;
+  state::Verdict verdict{
+      Status::kAborted,
+      {Reason::kCanceled,
+       fmt::format("step {} was pending during the backup, and does not run after the restore; "
+                   "the saved cluster may have run it",
+                   to_string(step.info.id))},
+      {},
+      now,
+      {.started_at = now}};
+  step.info.id = firings.allocate_id(context.get_shard());
+  step.info.parent.reset();
+  const site::LogWriter::AtomicGroup group(context.log);
+  context.log.append_record(
+      state::Firing{step.info.id, encode_bytes(step), {.descendant_budget = -1}});
+  context.log.append_record(state::FinishRecord{step.info.id, std::move(verdict)});
+}
+
 }  // namespace
 
 void scan_episodes(site::LeaderContext& context, ClientLink& link, const Caller& caller,
@@ -170,9 +203,17 @@ void scan_episodes(site::LeaderContext& context, ClientLink& link, const Caller&
       byte_count += reply.rows.emplace_back(encode_bytes(row)).size();
     }
   };
+  const auto add_step = [&](const state::Firing& firing) {
+    if (firing.lineage.is_step() && !firing.lineage.is_shadow()) {
+      const Row row{std::int64_t{context.get_site()}, to_string(firing.id), firing.description};
+      byte_count += reply.rows.emplace_back(encode_bytes(row)).size();
+    }
+  };
   std::size_t slot_count = 0;
   do {
-    cursor->slot = context.state.episodes.visit_slots(cursor->slot, 1, add_row);
+    cursor->slot = request.table == protocol::kStepTable
+                       ? context.state.firings.visit_unpacked(cursor->slot, add_step)
+                       : context.state.episodes.visit_slots(cursor->slot, 1, add_row);
   } while (cursor->slot != 0 && ++slot_count < kMaxPageSlotCount && byte_count < kMaxPageBytes);
   context.node.charge_rows(slot_count, 0);
   reply.next_key = cursor->slot != 0 ? encode_bytes(*cursor) : Bytes();
@@ -180,20 +221,24 @@ void scan_episodes(site::LeaderContext& context, ClientLink& link, const Caller&
   send_confirmed_reply(context.log, link, caller.peer, std::move(reply));
 }
 
-void restore_episodes(site::LeaderContext& context, ClientLink& link, const Caller& caller,
-                      const protocol::RestoreEpisodes& request) {
+void restore_episodes(site::LeaderContext& context, txn::FiringFactory& firings, ClientLink& link,
+                      const Caller& caller, const protocol::RestoreEpisodes& request) {
   protocol::Acknowledgement reply{request.request_id};
   std::vector<state::RestoredEpisodeRecord> records;
+  std::vector<state::Description> steps;
   if (!caller.role.is_administrator) {
     reply.error = caller.make_denial("restore a backup");
   }
   for (std::size_t index = 0; index < request.rows.size() && !reply.error; ++index) {
     if (auto record = make_record(context, *caller.catalog, request.rows[index])) {
       records.push_back(std::move(*record));
+    } else if (auto step = decode_step(request.rows[index])) {
+      steps.push_back(std::move(*step));
     } else {
       reply.error = {Reason::kInvalidRequest,
                      "an episode to restore is malformed, or its rule exists already"};
       records.clear();
+      steps.clear();
     }
   }
   // Every shard of the site receives the rows.
@@ -203,6 +248,11 @@ void restore_episodes(site::LeaderContext& context, ClientLink& link, const Call
     if (program::find_key_shard(table, record.key, shard_count) ==
         get_shard_index(context.get_shard())) {
       context.log.append_record(record);
+    }
+  }
+  if (get_shard_index(context.get_shard()) == 0) {
+    for (state::Description& step : steps) {
+      cancel_step(context, firings, std::move(step));
     }
   }
   send_confirmed_reply(context.log, link, caller.peer, std::move(reply));

@@ -111,7 +111,9 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
           [&](protocol::GetCatalog& body) { catalog_service_.handle_get_catalog(caller, body); },
           [&](protocol::GetOutcome& body) { outcomes_.handle_get_outcome(caller, body); },
           [&](protocol::MarkRestored& body) { outcomes_.handle_mark_restored(caller, body); },
-          [&](protocol::RestoreEpisodes& body) { restore_episodes(context_, link_, caller, body); },
+          [&](protocol::RestoreEpisodes& body) {
+            restore_episodes(context_, firings_, link_, caller, body);
+          },
           [&](protocol::Subscribe& body) {
             if (login.role != login.identity) {
               acting_subscribers_[peer] = login;

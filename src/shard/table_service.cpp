@@ -62,7 +62,8 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     request.timestamp = std::max(context_.log.assign_timestamp(), request.min_timestamp);
   }
   const program::Table* table = caller.catalog->find_table(request.table);
-  if (table == nullptr && request.table == protocol::kEpisodeTable) {
+  if (table == nullptr &&
+      (request.table == protocol::kEpisodeTable || request.table == protocol::kStepTable)) {
     scan_episodes(context_, link_, caller, request);
     return Handling::kDone;
   }

@@ -35,6 +35,10 @@ class FiringStore {
 
   /// Unpacks all firings. `visit` may insert and erase.
   void visit_all(absl::FunctionRef<void(const Firing&)> visit);
+  /// As StableMap::visit_slots(), without the packed children, of which none is a delayed step.
+  std::size_t visit_unpacked(std::size_t cursor, absl::FunctionRef<void(const Firing&)> visit) {
+    return unpacked_.visit_slots(cursor, 1, visit);
+  }
   [[nodiscard]] std::size_t size() const { return unpacked_.size() + packed_count_; }
 
   /// As in StableMap.

@@ -266,6 +266,25 @@ class BackupTest(unittest.TestCase):
         self.wait_until(lambda: self.execute_sql(query))
         self.assertEqual(self.execute_sql(query), [("held_off",)])
 
+    def test_restore_cancels_each_pending_step_once(self) -> None:
+        self.client.apply_definitions("""
+            CREATE TABLE flow (site int PRIMARY KEY, id int, at timestamptz)
+                WITH (site_column = site, time_column = at, valid_for = '50s');
+            CREATE PROCEDURE trip_line(p_id int) LANGUAGE plpgsql AS $$ BEGIN
+                PERFORM trigger_transaction(record_action(p_id));
+                PERFORM trigger_transaction(record_action(2), delay => '1h', idempotency_key => 2);
+                PERFORM trigger_transaction(record_action(3), delay => '1h', idempotency_key => 3,
+                    site => 1);
+            END $$;
+            CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.id > 0 DO ALSO SELECT
+                trigger_transaction(trip_line(NEW.id), deadline => '40s')""")
+        self.client.publish_readings("flow", [(0, 1, datetime.now(UTC))])
+        self.wait_until(lambda: self.execute_sql("SELECT id FROM action WHERE site = 0"))
+        self.assertIn("pending during the backup do not run (2 in all)", self.replace_cluster())
+        query = "SELECT procedure_name, status FROM firmdb_transactions WHERE reason = 'canceled'"
+        self.assertEqual(self.execute_sql(query), [("record_action", "aborted")] * 2)
+        self.assertEqual(self.execute_sql("SELECT id FROM action"), [(1,)])
+
     def test_restores_episodes_and_their_failed_keys(self) -> None:
         self.client.apply_definitions("""
             CREATE TABLE flow (site int, id int, mw int, at timestamptz, PRIMARY KEY (site, id))
