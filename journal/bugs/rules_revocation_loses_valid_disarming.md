@@ -10,10 +10,10 @@
   the latest one that it had before the loss as checked, and the others adopt that whatever its date. Each loss is an entry of its own, and
   a new change is dated after the rejected ones too.
 - **Invariant:** A site rejects a change only if its date is after the loss and no site has had it before the loss. Checks only add changes, so none undoes one.
-- **Downtime:** If a site finds at a restart that its clock has stepped back, the downtime is unknown. Its disarmings with a future date then count as
-  older than each loss that it learns of later. A backward step that is shorter than the downtime is [not seen](clock_limits.md), so a disarming can look that much later.
-- **Open:** That rule also spreads a disarming from after the loss, which misses a trip (script `rules_restart_spreads_revoked_disarming`). Without it, a valid
-  disarming is lost, which trips a line under work. After a reboot the two have the same input. Without one, the `BootRecord` could give the downtime; that was not built.
+- **Downtime:** Only a downtime that a monotonic clock has measured, through a `BootRecord`, counts toward a change's age. After a reboot of all replicas it counts as 0, so a valid change
+  with a future date may be rejected, with the warning in `firmdb status`. Its caller was told that the other sites had not confirmed it. At first, such a disarming counted as older than each later
+  loss. That silently spread a revoked role's (script `rules_restart_spreads_revoked_disarming`), and so did a reboot with a forward step. The exception is a change whose
+  date the site already knew to be wrong when it stopped: its downtime counts by the wall clock, or any plain reboot could reject it.
 - **Failed attempt:** Converting a loss's date by the wall clocks at its arrival, and adding site 0's last backward step to it. The model tester for this fix
   showed that a correction of all clocks during the split then spread a revoked role's change (script `rules_backward_step_spreads_revoked_arming`).
 - **Rejected:** Rejecting only armings, which brings back the first bug. Authorizing a series of equal changes by its first date, which

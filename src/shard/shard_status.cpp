@@ -43,7 +43,8 @@ std::optional<std::string> describe_unauthorized_change(const state::ArmingStore
     if (catalog.rules->find_rule(rule) != nullptr &&
         arming.get_revocations().list.is_unauthorized(checked, &catalog)) {
       return fmt::format(
-          "role {} {} rule {} after it had lost that right, so other sites have not adopted the "
+          "role {} {} rule {} after it had lost that right, or at an unknown time, so other sites "
+          "have not adopted the "
           "change: arm or disarm the rule again",
           change.role, change.is_armed ? "armed" : "disarmed", change.rule_name);
     }

@@ -122,21 +122,23 @@ void ArmingStore::stamp_histories(WallTime time) {
   }
 }
 
-void ArmingStore::forget_disarming_ages(WallTime site_time) {
+void ArmingStore::correct_ages(Duration elapsed, WallTime stopped_at) {
+  const std::optional<Duration> excess = std::exchange(clock_excess_, std::nullopt);
   histories_.visit_all([&](ArmingHistory& history) {
+    histories_.prepare_update(history);
     for (ArmingHistory::Entry& entry : history.entries) {
-      const program::ArmingChange& change = entry.checked.change;
-      if (change.is_armed || change.changed_at <= site_time) {
+      if (entry.adopted_at == kUnstamped || entry.adopted_at == WallTime() ||
+          (!excess && entry.checked.change.changed_at > stopped_at)) {
         continue;
       }
-      WallTime earliest_time;
+      WallTime corrected = entry.adopted_at + excess.value_or(elapsed);
+      // It stays later than the known losses that precede it.
       for (const program::Revocation& loss : revocations_.list.entries) {
-        if (loss.role == change.role && loss.local_effective_at < entry.adopted_at) {
-          earliest_time = std::max(earliest_time, loss.local_effective_at + Duration(1));
+        if (loss.local_effective_at < entry.adopted_at) {
+          corrected = std::max(corrected, loss.local_effective_at + Duration(1));
         }
       }
-      histories_.prepare_update(history);
-      entry.adopted_at = earliest_time;
+      entry.adopted_at = corrected;
     }
   });
 }

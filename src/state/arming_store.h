@@ -77,10 +77,13 @@ class ArmingStore {
       stamp_histories(time);
     }
   }
-  /// For a backward step to `site_time` during a downtime, whose length is then unknown. A
-  /// disarming with a later date may be of any age, so it counts as older than each loss that is
-  /// not known yet.
-  void forget_disarming_ages(WallTime site_time);
+  /// For the first entry after a restart of the site: a monotonic clock that has run through the
+  /// downtime shows that step-free time has gained `excess` on it.
+  void record_clock_excess(Duration excess) { clock_excess_ = excess; }
+  /// Ends that entry, which advances step-free time by `elapsed`. Without a monotonic clock, that
+  /// may be a forward step, so it does not count toward a change's age. It does for a change that
+  /// is dated after `stopped_at`, the last site time: only its age can show that it is authorized.
+  void correct_ages(Duration elapsed, WallTime stopped_at);
   /// Replaces the stored change of its rule.
   void store_change(StoredArming stored);
   /// Adopts `list` if its version is higher.
@@ -121,6 +124,7 @@ class ArmingStore {
   HistoryMap histories_;
   /// Empty between log entries.
   std::vector<std::uint32_t> unstamped_rules_;
+  std::optional<Duration> clock_excess_;
   StoredRevocations revocations_;
   absl::btree_set<std::uint32_t> suspect_rules_;
   program::RuleIdSet disarmed_rules_;

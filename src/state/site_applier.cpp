@@ -4,9 +4,11 @@ namespace firmdb::state {
 
 void apply_record(ApplyContext& context, const ClockRecord& record) {
   ClockRecord& clock = context.state.clock;
-  if (context.state.history.is_run_unverified && record.step_offset > clock.step_offset)
-      [[unlikely]] {
-    context.state.arming.forget_disarming_ages(record.horizon - record.step_offset);
+  if (context.state.history.is_run_unverified) [[unlikely]] {
+    context.state.arming.correct_ages(
+        std::max(record.horizon - clock.horizon, Duration()) -
+            std::max(record.forward_offset - clock.forward_offset, Duration()),
+        clock.horizon + (2 * kAnswerGrace) - clock.step_offset);
   }
   // Only a serving leader advances the horizon.
   context.state.history.is_run_unverified &= record.horizon <= clock.horizon;
@@ -65,6 +67,10 @@ void apply_record(ApplyContext& context, const BranchRecord& record) {
 }
 
 void apply_record(ApplyContext& context, const BootRecord& record) {
+  if (const BootRecord* const previous = context.state.boot.find_record(record.boot_id);
+      previous != nullptr && context.state.history.is_run_unverified) {
+    context.state.arming.record_clock_excess(record.clock_base - previous->clock_base);
+  }
   context.state.boot.apply_record(record);
 }
 

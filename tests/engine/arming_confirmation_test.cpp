@@ -286,14 +286,60 @@ TEST_F(RevokedArmingTest, OnlyTheEarlierChangeSpreadsIfItsSitesClockWasAhead) {
   EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(2));
 }
 
-TEST_F(RevokedArmingTest, DisarmingSpreadsIfItsSitesClockIsCorrectedDuringADowntime) {
-  ClientProcess& dispatcher = isolate_client("dispatcher");
-  step_site(2, 1h);
-  expect_commit(dispatcher, kDisarm);
-  revoke();
-  faults.cut_power(cluster.list_replicas(2), 5s);
-  step_site(2, -1h);
+class RestartedArmingTest : public RevokedArmingTest {
+ public:
+  /// Site 2 is cut off, and its clock is an hour ahead. It restarts with the clock moved by `step`.
+  void disarm_and_restart(bool is_authorized, bool is_reboot, Duration step) {
+    for (Node* node : cluster.list_replicas(2)) {
+      node->get_options().boot_id =
+          is_reboot ? "" : fmt::format("machine {}", node->get_id().replica);
+    }
+    faults.cut_power(cluster.list_replicas(2), 10ms);
+    run_for(2s);
+    ClientProcess& dispatcher = isolate_client("dispatcher");
+    step_site(2, 1h);
+    if (is_authorized) {
+      expect_commit(dispatcher, kDisarm);
+      revoke();
+    } else {
+      revoke();
+      run_for(1s);
+      expect_commit(dispatcher, kDisarm);
+    }
+    faults.cut_power(cluster.list_replicas(2), 5s);
+    step_site(2, step);
+    run_for(6s);
+    if (step != -1h) {
+      step_site(2, -1h - step);
+    }
+  }
+};
+
+TEST_F(RestartedArmingTest, AuthorizedDisarmingSpreadsAfterABackwardStep) {
+  disarm_and_restart(true, false, -1h);
   EXPECT_THAT(list_firing_sites_after_repair(), IsEmpty());
+}
+
+TEST_F(RestartedArmingTest, RevokedDisarmingStaysAtItsSiteAfterABackwardStep) {
+  disarm_and_restart(false, false, -1h);
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(RestartedArmingTest, RevokedDisarmingStaysAtItsSiteAfterARebootWithABackwardStep) {
+  disarm_and_restart(false, true, -1h);
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(RestartedArmingTest, RevokedDisarmingStaysAtItsSiteAfterARebootWithAForwardStep) {
+  disarm_and_restart(false, true, 1min);
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+}
+
+TEST_F(RestartedArmingTest, DisarmingOfUnknownAgeStaysAtItsSiteWithAWarning) {
+  disarm_and_restart(true, true, -1h);
+  EXPECT_THAT(list_firing_sites_after_repair(), ElementsAre(0, 1, 3));
+  EXPECT_THAT(list_warnings(2),
+              testing::Contains(HasSubstr("role dispatcher disarmed rule overload")));
 }
 
 TEST_F(RevokedArmingTest, BackwardStepOfAllClocksDoesNotSpreadARejectedChange) {
