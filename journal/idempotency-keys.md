@@ -54,9 +54,7 @@ An independent test then found six defects, which are fixed, each with a case in
 | A failed key had no report if its last retry was held off | `held_off` never needed a report. It does now if another key has written |
 | `DROP TABLE` lost a report, and `DROP RULE` delayed it until a sample | Only samples ended episodes |
 
-One finding is older than the keys, and is a known issue. If a probe's only child is another procedure and its site is down, nothing tells a second stage
-(`rules_failed_probe_of_other_stage_repeats_action`) from clearing an alarm (`rules_sole_child_keeps_episode_open`). Ending the episode can repeat an action, and
-keeping it misses every overload until the site returns. It ends, as it did before.
+One finding was older than the keys: [a failed probe](#a-probe-whose-child-fails).
 
 **What remains open.** A key includes its `site`, so a substitute at another `site` does not start. A key that a replaced procedure can no longer produce is not retried.
 Both are listed, and reported when the episode ends. Several failed descendants of one key share one report. Several calls without a key whose `bigint`, text or time arguments change with each sample are accepted. After the first write no later call has
@@ -97,9 +95,11 @@ children had to fit the budget at its commit. They now take 34 MiB. A check at a
 `firmdb-sim --variant retries --seeds 2000001..2020000` at a385aa19 broke none of the five rules and no safety check. 30 seeds failed a timing check: `P2.notice_in_time`, whose fix came later
 (`bugs/handoff_notice_late.md`), or, twice, `P2.locks_released`, which was not traced.
 
-## Open: a probe whose only child is another procedure, at a site that is down
+## A probe whose child fails
 
 A check that selects a second stage while the overload lasts, and one that clears an alarm after it, have the same shape and the same history. They differ only in whether the failed child would have written.
+
+At first the episode ended, which repeated an action, and these were rejected:
 
 | Option | Why it was not built |
 |---|---|
@@ -107,3 +107,17 @@ A check that selects a second stage while the overload lasts, and one that clear
 | The episode ends when the check no longer selects a written procedure | It is independent of faults, but a load that moves between two stages then sheds again without any fault |
 | A child that writes unconditionally counts as a write | It is an inference again, and `UPDATE ... AND is_closed` defeats it |
 | `CREATE RULE` rejects a rule without a condition whose check selects between procedures | It is the only option with no wrong action, and it breaks documented programs such as the alarm's. It is the one to take if the case must go |
+
+The first option was then built after all, with a report. No history separates the two programs: a second stage that fails before the first one has written looks exactly like the alarm.
+So one of them must lose, and a reported miss can be acted on, while a second shedding cannot be taken back.
+
+| Question | Decision | Why |
+|---|---|---|
+| Which failed children are still ignored | Those whose key is failed, running or unknown in the episode | The firing that wrote had triggered them too, so the check has selected nothing new, and their failure is listed and reported. Ignoring none would let one lost site stop a rule with a check for each site everywhere |
+| A sibling that had nothing to do, and fails now | It keeps the episode open | It may be a second stage that tests the load itself |
+| When to report | At the first of consecutive failures, and at the next probe that would write | The first warns before a miss. The second marks the sample that may have been one |
+| Where that state lives | At the leader | A new leader repeats the first report, which is harmless, and no format changes |
+| The reason | `retry_abandoned` | Existing alerts for failed actions then cover it |
+
+One case remains, and docs/rules.md names it: two stages that are both always triggered, each with its own band of the load, while the second one fails from the episode's first firing on. That is the same
+program and history as a check for each site with one site lost. The first stage acts again when the load returns to its band, and the second one's failure is reported.

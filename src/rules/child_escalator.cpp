@@ -3,6 +3,25 @@
 #include "program/retry_shape.h"
 
 namespace firmdb::rules {
+namespace {
+
+/// `child` is from the probe of a root with `scope`.
+bool may_have_written(const state::RetryScope& scope, const state::Firing& child) {
+  if (!child.episode || scope.is_incomplete) {
+    return child.episode.has_value();
+  }
+  const ByteView key = child.episode->action_key;
+  if (const std::optional<state::KeyState> state = scope.find_state(key)) {
+    return *state >= state::KeyState::kUnknown;
+  }
+  // A key outside the set can be a written action with other arguments, or for the next feeder.
+  return std::ranges::any_of(scope.entries, [&](const state::RetryScope::Entry& entry) {
+    return entry.state >= state::KeyState::kUnknown &&
+           state::decode_action_key(entry.key).procedure == state::decode_action_key(key).procedure;
+  });
+}
+
+}  // namespace
 
 bool ChildEscalator::needs_probe(const program::Catalog& catalog, ByteView key,
                                  const program::Rule& rule) {
@@ -16,8 +35,15 @@ bool ChildEscalator::needs_probe(const program::Catalog& catalog, ByteView key,
 void ChildEscalator::start_probe(ByteView key, program::RuleId rule, const state::Firing& root) {
   const EpisodeId id(key, rule);
   probed_episodes_.insert(id);
-  coordinator_.start_probe(root, [this, id](std::optional<txn::ProbeResult> result) {
-    finished_.emplace_back(id, result ? std::move(result->children) : std::vector<state::Firing>());
+  coordinator_.start_probe(root, [this, id, scope = root.episode->extension.retry](
+                                     std::variant<txn::ProbeResult, Error> result) {
+    auto* const finished = std::get_if<txn::ProbeResult>(&result);
+    auto children =
+        finished != nullptr ? std::move(finished->children) : std::vector<state::Firing>();
+    // The running children delay each child of the sample, except one that has written.
+    std::erase_if(children,
+                  [&](const state::Firing& child) { return may_have_written(scope, child); });
+    finished_.emplace_back(id, std::move(children));
   });
 }
 
@@ -28,11 +54,10 @@ void ChildEscalator::poll() {
     Criticality criticality = 0;
     for (const state::Firing& firing : probed_children) {
       const TransactionInfo probed = firing.decode_info();
-      // They delay each child of the sample, except one that has written, which has a link.
       const bool is_raised = std::ranges::any_of(
           running_children,
           [&](const TransactionInfo& child) { return child.criticality < probed.criticality; });
-      if (is_raised && !firing.episode) {
+      if (is_raised) {
         criticality = std::max(criticality, probed.criticality);
       }
     }

@@ -6,6 +6,12 @@
 
 namespace firmdb::rules {
 
+struct ProbeFailure {
+  std::string procedure;
+  Criticality criticality = 0;
+  Reason reason = Reason::kNone;
+};
+
 /// One sample of an episode.
 struct ProbedSample {
   program::Key key;
@@ -14,6 +20,10 @@ struct ProbedSample {
   WallTime sampled_at;
   /// The probe has failed for a child whose result in the episode is unknown.
   bool has_unknown_child = false;
+  /// A member would write, so the episode lasts.
+  bool has_write = false;
+  /// The first member that has failed, and whose result could have been a write.
+  std::optional<ProbeFailure> failure;
 };
 
 class EpisodeProber {
@@ -21,18 +31,17 @@ class EpisodeProber {
   explicit EpisodeProber(txn::Coordinator& coordinator) : coordinator_(coordinator) {}
 
   void start_probe(ProbedSample sample, const state::Firing& firing);
-  /// Starts the children of finished probes. Returns the samples that proved to write nothing.
+  /// Starts the children of finished probes. Returns the samples whose probes have all finished.
   std::vector<ProbedSample> poll();
   [[nodiscard]] bool has_work() const { return !finished_.empty(); }
 
  private:
   struct Run {
     ProbedSample sample;
-    /// The probes that have not been found free of writes.
+    /// The members that poll() has not seen finished.
     std::size_t unresolved_count = 0;
   };
 
-  /// A probe that wrote nothing, or whose failure does not count.
   struct Member {
     std::shared_ptr<Run> run;
     std::vector<state::Firing> children;

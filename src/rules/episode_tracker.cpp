@@ -153,6 +153,7 @@ bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episo
 void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   view_.append_record({key, rule, std::nullopt});
   order_.on_episode_ended(key, rule);
+  reporter_.on_episode_ended(key, rule);
 }
 
 void EpisodeTracker::end_episodes(ByteView key, WallTime time) {
@@ -785,6 +786,13 @@ void EpisodeTracker::apply_probe(const program::Catalog& catalog, const ProbedSa
   const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
   const Rule* rule = catalog.rules->find_rule(sample.rule);
   if (episode == nullptr || episode->started_at != sample.episode_started_at) {
+    return;
+  }
+  // Invariant: a failure never counts as a normal load. A hold-off renews the episode regardless.
+  if (sample.has_write || sample.failure) {
+    if (rule != nullptr && rule->hold_off == Duration() && !rule->is_shadow) {
+      reporter_.report_probe(catalog, sample);
+    }
     return;
   }
   // A new episode starts later than the last firing of this one.

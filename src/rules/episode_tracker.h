@@ -128,7 +128,6 @@ class EpisodeTracker {
                            WallTime checked_at);
   /// For an episode that one of its members has changed, or that this term has inherited.
   void review_episode(const program::Catalog& catalog, ByteView key, program::RuleId rule);
-  /// `sample` has proved to write nothing.
   void apply_probe(const program::Catalog& catalog, const ProbedSample& sample);
   void list_inherited_episodes();
   /// Whether any next sample of the sensor `key` would end `episode`.

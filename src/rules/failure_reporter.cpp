@@ -54,9 +54,10 @@ ActionName make_action_name(const program::Rule* rule, ByteView key) {
 }
 
 state::AbandonRecord FailureReporter::make_record(const program::Catalog& catalog,
-                                                  const state::AbandonedAction& action) {
+                                                  const state::AbandonedAction& action,
+                                                  const ActionName& name,
+                                                  const std::string& message) {
   const program::Rule* const rule = catalog.rules->find_rule(action.rule);
-  const ActionName name = make_action_name(rule, action.key);
   const WallTime now = context_.node.now.wall;
   const WallTime event_time = context_.node.steps.to_site_time(action.event_time);
   state::Description description{
@@ -70,7 +71,7 @@ state::AbandonRecord FailureReporter::make_record(const program::Catalog& catalo
        .arguments = name.key.empty() ? Row() : Row{name.key}}};
   const program::Table* const table = catalog.find_table(program::get_table_id(action.sensor));
   if (table == nullptr) {
-    return {action, encode_bytes(description), describe_action(action, name), now};
+    return {action, encode_bytes(description), message, now};
   }
   const Row key = decode_key(*table, context_.get_site(), action.sensor);
   description.firing_reading = {table->name, key, event_time, event_time + table->valid_for};
@@ -78,10 +79,38 @@ state::AbandonRecord FailureReporter::make_record(const program::Catalog& catalo
   for (const program::ColumnIndex column : table->primary_key) {
     sample.columns.push_back(table->columns[column].name);
   }
-  return {
-      action, encode_bytes(description),
-      fmt::format("{}{}: {}", table->name, program::format_row(key), describe_action(action, name)),
-      now, encode_bytes(sample)};
+  return {action, encode_bytes(description),
+          fmt::format("{}{}: {}", table->name, program::format_row(key), message), now,
+          encode_bytes(sample)};
+}
+
+void FailureReporter::append_report(const state::AbandonRecord& record) {
+  context_.log.append_record(record);
+  context_.node.metrics.increment(site::Counter::kAbandonedRetries);
+  ++context_.node.work_count;
+}
+
+void FailureReporter::report_probe(const program::Catalog& catalog, const ProbedSample& sample) {
+  const auto append_probe_report = [&](const ProbeFailure& failure, std::string_view consequence) {
+    state::AbandonRecord record = make_record(
+        catalog,
+        {sample.key, sample.rule, sample.sampled_at, {}, {.criticality = failure.criticality}},
+        {failure.procedure},
+        fmt::format("{}, because a probe of {} has failed with {}", consequence, failure.procedure,
+                    to_string(failure.reason)));
+    // It is not in ShardState::abandoned_actions, and must remove nothing there.
+    record.action = {};
+    append_report(record);
+  };
+  const std::pair episode(sample.key, sample.rule);
+  if (!sample.has_write) {
+    if (probe_failures_.try_emplace(episode, *sample.failure).second) {
+      append_probe_report(*sample.failure, "the episode stays open although it may have ended");
+    }
+  } else if (const auto entry = probe_failures_.extract(episode)) {
+    append_probe_report(entry.mapped(),
+                        "the rule does not act on a sample that may start a new episode");
+  }
 }
 
 std::vector<std::pair<program::Key, program::RuleId>> FailureReporter::find_dropped_episodes(
@@ -122,9 +151,8 @@ void FailureReporter::poll(const program::Catalog& catalog, std::size_t max_coun
     if (action.rule >= catalog.source.next_id) {
       break;
     }
-    context_.log.append_record(make_record(catalog, action));
-    context_.node.metrics.increment(site::Counter::kAbandonedRetries);
-    ++context_.node.work_count;
+    const ActionName name = make_action_name(catalog.rules->find_rule(action.rule), action.key);
+    append_report(make_record(catalog, action, name, describe_action(action, name)));
   }
   applied_ = {.entry_count = context_.log.get_appended_entry_count()};
 }

@@ -1,8 +1,9 @@
 // Logs a `retry_abandoned` outcome for each failure that its episode will not retry. The replicated
 // state queues those failures, so a failover loses none, but only a leader has the catalog that
-// names their rules and sensors.
+// names their rules and sensors. It also reports the probes that leave an episode undecided.
 #pragma once
 
+#include "rules/episode_prober.h"
 #include "txn/firing_factory.h"
 
 namespace firmdb::rules {
@@ -33,13 +34,27 @@ class FailureReporter {
       const program::Catalog& catalog);
   [[nodiscard]] bool is_searching() const { return next_slot_.has_value(); }
 
+  /// For a `sample` whose probe has a write or a failure. Reports the first of consecutive
+  /// failures, and the first write after them, which may belong to a new overload.
+  void report_probe(const program::Catalog& catalog, const ProbedSample& sample);
+  void on_episode_ended(ByteView sensor, program::RuleId rule) {
+    if (!probe_failures_.empty()) [[unlikely]] {
+      probe_failures_.erase({program::Key(sensor), rule});
+    }
+  }
+
  private:
+  /// `message` follows the sensor's name.
   state::AbandonRecord make_record(const program::Catalog& catalog,
-                                   const state::AbandonedAction& action);
+                                   const state::AbandonedAction& action, const ActionName& name,
+                                   const std::string& message);
+  void append_report(const state::AbandonRecord& record);
 
   site::LeaderContext& context_;
   txn::FiringFactory& firings_;
   site::Barrier applied_;
+  /// For each episode whose latest probe has failed. A new leader reports the next failure again.
+  absl::flat_hash_map<std::pair<program::Key, program::RuleId>, ProbeFailure> probe_failures_;
   program::CatalogVersion searched_version_ = 0;
   std::optional<std::size_t> next_slot_;
 };

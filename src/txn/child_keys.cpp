@@ -16,15 +16,9 @@ bool ChildKeyBuilder::assign_key(const program::Trigger& trigger,
   }
   const std::optional<state::KeyState> state = scope.find_state(link->action_key);
   link->extension.is_result_unknown = state == state::KeyState::kUnknown;
-  // A key outside the set can be a written action with other arguments, or for the next feeder.
-  const bool may_have_written =
-      state
-          ? *state >= state::KeyState::kUnknown
-          : std::ranges::any_of(scope.entries, [&](const state::RetryScope::Entry& entry) {
-              return entry.state >= state::KeyState::kUnknown &&
-                     state::decode_action_key(entry.key).procedure == trigger.invocation.procedure;
-            });
-  if (!scope.is_incomplete && !may_have_written) {
+  // Any other child may be the only one that still sees the overload, such as a second stage.
+  if (!scope.is_incomplete &&
+      (state == state::KeyState::kFailed || state == state::KeyState::kRunning)) {
     link.reset();
   }
   return true;

@@ -22,8 +22,8 @@ class ChildKeyBuilder {
 
   /// Sets the key in `link`, that of the child of `trigger`. Returns false if it must not start.
   ///
-  /// Every child of a probe starts. It keeps its link only if its key may have written, and with
-  /// LinkExtension::is_result_unknown if that is unknown.
+  /// Every child of a probe starts. It loses its link if its key is failed or running in the
+  /// episode, and has LinkExtension::is_result_unknown if that is unknown.
   bool assign_key(const program::Trigger& trigger, std::optional<state::EpisodeLink>& link);
 
  private:

@@ -230,8 +230,11 @@ void Coordinator::finish_statement(Transaction& transaction) {
 void Coordinator::finish_transaction(Transaction& transaction, Status status, Error error) {
   if (transaction.probe) {
     Probe& probe = *transaction.probe;
-    probe.callback(status == Status::kCommitted ? std::optional(std::move(probe.result))
-                                                : std::nullopt);
+    if (status == Status::kCommitted) {
+      probe.callback(std::move(probe.result));
+    } else {
+      probe.callback(std::move(error));
+    }
     discard_transaction(transaction);
     return;
   }

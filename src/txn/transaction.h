@@ -207,8 +207,8 @@ struct ProbeResult {
   std::vector<state::Firing> children;
 };
 
-/// It gets nullopt if the probe did not run to its end, and must not call the Coordinator.
-using ProbeCallback = std::function<void(std::optional<ProbeResult>)>;
+/// It gets the error of a probe that did not run to its end, and must not call the Coordinator.
+using ProbeCallback = std::function<void(std::variant<ProbeResult, Error>)>;
 
 struct Probe {
   ProbeCallback callback;

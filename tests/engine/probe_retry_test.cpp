@@ -4,8 +4,13 @@
 namespace firmdb::sim {
 namespace {
 
+using testing::ElementsAre;
+using testing::HasSubstr;
+
 constexpr double kOverloadMw = 1055;
 constexpr double kNormalMw = 945;
+const auto kOpenEpisodeReport = HasSubstr("flow(0, 0): the episode stays open");
+const auto kSkippedSampleReport = HasSubstr("flow(0, 0): the rule does not act");
 
 /// The parameter is the rule's `site` option.
 class ProbeRetryTest : public RetryFixture, public testing::WithParamInterface<const char*> {
@@ -28,13 +33,54 @@ class ProbeRetryTest : public RetryFixture, public testing::WithParamInterface<c
   }
 };
 
-TEST_P(ProbeRetryTest, FailureOfAnotherChildThanTheSoleActionEndsAnEpisode) {
+TEST_P(ProbeRetryTest, FailedSecondStageDoesNotEndTheEpisode) {
+  define_scheme(R"(IF p_mw > 500 THEN PERFORM trigger_transaction(trip(2, 1));
+                   ELSIF p_mw > 0 THEN PERFORM trigger_transaction(shed(1, 0, 1)); END IF;)");
+  publish_samples(kOverloadMw, 3);
+  faults.isolate_sites({2}, Direction::kBoth, 10s);
+  publish_samples(1600, 6);
+  publish_samples(kOverloadMw, 6);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
+  EXPECT_THAT(list_report_messages(), ElementsAre(kOpenEpisodeReport, kSkippedSampleReport));
+  publish_samples(kNormalMw, 3);
+  publish_samples(kOverloadMw, 3);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 2);
+}
+
+TEST_P(ProbeRetryTest, FailedSiblingThatHadNothingToDoDoesNotEndTheEpisode) {
+  define_procedure("stage_1(p_mw bigint)", "IF p_mw <= 500 THEN CALL shed(1, 0, 1); END IF;");
+  define_procedure("stage_2(p_mw bigint)", "IF p_mw > 500 THEN CALL trip(2, 1); END IF;");
+  define_scheme(R"(PERFORM trigger_transaction(stage_1(p_mw));
+                   PERFORM trigger_transaction(stage_2(p_mw));)");
+  publish_samples(kOverloadMw, 3);
+  set_interlock(2);
+  publish_samples(1600, 3);
+  publish_samples(kOverloadMw, 3);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
+  EXPECT_THAT(list_report_messages(), ElementsAre(kOpenEpisodeReport, kSkippedSampleReport));
+}
+
+TEST_P(ProbeRetryTest, EachOverloadThatAFailedProbeHidesIsReported) {
   set_interlock(2);
   define_scheme(R"(IF p_mw > 0 THEN PERFORM trigger_transaction(shed(1, 0, 1));
                    ELSE PERFORM trigger_transaction(trip(2, 1)); END IF;)");
   publish_overloads(3, 3);
-  EXPECT_EQ(get_load(1, 0), kInitialLoad - 3);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 1);
   EXPECT_THAT(list_trips(), testing::IsEmpty());
+  EXPECT_THAT(list_report_messages(),
+              ElementsAre(kOpenEpisodeReport, kSkippedSampleReport, kOpenEpisodeReport,
+                          kSkippedSampleReport, kOpenEpisodeReport));
+  EXPECT_EQ(list_reports().at(0).info.procedure, "trip");
+}
+
+TEST_P(ProbeRetryTest, SiblingThatHasFailedInTheEpisodeDoesNotKeepItOpen) {
+  set_interlock(2);
+  define_scheme(R"(IF p_mw > 0 THEN PERFORM trigger_transaction(shed(1, 0, 1)); END IF;
+                   PERFORM trigger_transaction(trip(2, 1));)");
+  publish_overloads(3, 3);
+  EXPECT_EQ(get_load(1, 0), kInitialLoad - 3);
+  EXPECT_THAT(list_report_messages(),
+              testing::Contains(HasSubstr("its episode has ended")).Times(3));
 }
 
 /// Sites 1 and 2 each get a child that writes only during an overload.
@@ -58,7 +104,7 @@ class UnknownChildTest : public ProbeRetryTest {
     faults.isolate_sites({2}, Direction::kBoth, duration);
     run_for(100ms);
     publish_samples(mw, 6);
-    ASSERT_THAT(list_failed_actions(), testing::ElementsAre("check_site 2 unknown"));
+    ASSERT_THAT(list_failed_actions(), ElementsAre("check_site 2 unknown"));
   }
 };
 

@@ -1,11 +1,11 @@
-"""While an unrelated site is down, a rule without a condition acts on the first overload and on no later one.
+"""While an unrelated site is down, a rule without a condition acts on each overload or reports it.
 
 Trigger:  the check triggers the shedding at site 1 during an overload, and otherwise a child that clears an alarm at
           site 2 if one is set. Site 2 is down. There are three overloads, with normal samples between them.
           `nested`: the rule's action only triggers that check, so the two procedures are its grandchildren.
-Expected: three actions. Only a child that has not written in the episode fails, so the probe ends the episode.
+Expected: one action and two reports, because the failed child could as well be a second stage.
 Got:      one action, and no outcome for the later overloads.
-Control:  the overload branch also triggers a child that does nothing. `up`: site 2 runs instead.
+Control:  site 2 runs, so there are three actions.
 """
 
 import time
@@ -22,11 +22,10 @@ CREATE PROCEDURE shed_load() LANGUAGE plpgsql AS $$
 BEGIN UPDATE relief SET shed_count = shed_count + 1 WHERE site = 1; END $$;
 CREATE PROCEDURE clear_alarm() LANGUAGE plpgsql AS $$
 BEGIN UPDATE alarm SET is_set = false WHERE site = 2 AND is_set; END $$;
-CREATE PROCEDURE do_nothing() LANGUAGE plpgsql AS $$ BEGIN NULL; END $$;
 CREATE PROCEDURE check_corridor() LANGUAGE plpgsql AS $$
 BEGIN
     IF (SELECT sum(mw) FROM flow WHERE site = 0) > 1000 THEN
-        PERFORM trigger_transaction(shed_load()); {sibling}
+        PERFORM trigger_transaction(shed_load());
     ELSE
         PERFORM trigger_transaction(clear_alarm());
     END IF;
@@ -39,20 +38,21 @@ CREATE RULE corridor AS ON UPDATE TO flow DO ALSO SELECT trigger_transaction({ac
 def check_episodes(case: Case) -> None:
     cluster = case.start_cluster(site_count=4, replica_count=1)
     client = cluster.connect_client()
-    is_site_up = "up" in case.arguments
-    has_sibling = case.is_control and not is_site_up
-    action = "start_check" if "nested" in case.arguments and not has_sibling else "check_corridor"
-    sibling = "PERFORM trigger_transaction(do_nothing());" * has_sibling
-    client.apply_definitions(SCHEMA.format(action=action, sibling=sibling))
+    action = "start_check" if "nested" in case.arguments else "check_corridor"
+    client.apply_definitions(SCHEMA.format(action=action))
     client.execute_sql("INSERT INTO relief VALUES (1, 0)")
     client.execute_sql("INSERT INTO alarm VALUES (2, false)")
-    if not is_site_up:
+    if not case.is_control:
         cluster.kill_nodes((2, 0))
     time.sleep(0.5)
     for mw in ([1500.0] * 3 + [500.0] * 5) * 3:
         client.publish_readings("flow", [(0, 1, mw, datetime.now(UTC))])
         time.sleep(0.2)
-    expect_equal("actions", client.execute_sql("SELECT shed_count FROM relief WHERE site = 1").rows, [(3,)])
+    action_count = client.execute_sql("SELECT shed_count FROM relief WHERE site = 1").rows[0][0]
+    report_count = client.execute_sql(
+        "SELECT count(*) FROM firmdb_transactions WHERE site = 0 AND message LIKE '%the rule does not act%'"
+    ).rows[0][0]
+    expect_equal("actions and reports", (action_count, report_count), (3, 0) if case.is_control else (1, 2))
 
 
 run_case(check_episodes)
