@@ -70,8 +70,8 @@ A first expiry event was made or skipped at once, so a load's end left hundreds 
 In the simulator, 150,000 events at 100,000 a second cause no skip and no failure, at capacities of 92,000 and 45,000.
 
 On processes, skips fell from 273,000 to 18,000 at 100,000 offered, and from 172,000 to 8,000 at 250,000. **Recovery did not improve:** 1.8 and 2.1 s. The events drain for longer than the benchmark
-watches, and some firing fails in that time. Stalls of this host may be the cause. So may the queue: its length is bounded by estimated credits, and once it takes over 25 ms to serve, its oldest entries
-starve. I did not tell these apart. Throttling also while the oldest waiter is over 12 ms old is untried.
+watches, and some firing fails in that time. The cause may be the queue: its length is bounded by estimated credits, and once it takes over 25 ms to serve, its oldest entries
+starve. Throttling also while the oldest waiter is over 12 ms old is untried.
 
 **Wrong guess:** the same minimum rate would do. Its burst of 4,000 events alone caused 1,321 skips. A waiting expiry loses nothing, so its minimum is 2,000 a second.
 
@@ -82,6 +82,26 @@ Throttling those readings would pass the row, but refused readings make healthy 
 
 Past the capacity, a million sensors report less often than their release delay of 1 s. The leader then releases each sensor and activates it again, which took 20% and 11% of its thread at 500,000 offered.
 A sensor's first sample, which is most of the search for the peak, pays for no release. I changed nothing there.
+
+## On a quiet machine
+
+One run, which also had other changes to the transactions, and throttled the top class from its first waiter on:
+
+| Row | Peak a second | Goodput at 2 and 10 times, % | Before |
+|---|---|---|---|
+| `firings` | 91,800 | 95, 98, none late | 54, 18 |
+| `readings` | 514,000 | 52, 74 | 73, 51 |
+| `sensors` | 443,000 | 61, 58 | 70, 68, of 326,000 |
+| `expiries` | 57,300 | 61, 12, and 1.9 s of recovery | 102, 21, of 38,000 |
+| `clients` | 218,000 | 56, 112, with 80.6% of the trips at 2 times | 99.72% of the trips |
+
+**Wrong guess:** early rows were the whole loss of `readings`. What remains is unexplained. The recovery of `expiries` is not the loaded host's doing either.
+
+`clients` has no rule, so the throttle cannot act there. Three alternating pairs on the loaded host had 65, 89 and 84% of its trips before these changes, and 43, 54 and 92% after, which decides nothing.
+Its trips share the socket with the flood, and ranged from 84 to 100% in `credits.md`.
+
+`overload.toml` had 99.905% of its top class and 12 late answers in that run, against 99.99 to 100% and usually none. Its hot sites come near 20,000 matching readings a second, and a shortage shrinks the throttle's
+threshold with the credits. So the top class is now throttled only after 50 ms of its own backlog. I did not measure whether that was the cause.
 
 ## Finding an outcome
 

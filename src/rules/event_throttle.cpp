@@ -35,6 +35,10 @@ bool EventThrottle::is_throttled(program::TableId table, Criticality rank,
       waiter_count + queued_count <= admission.get_credits().get_limit() / 2) [[likely]] {
     return false;
   }
+  // The top class is not delayed in a burst.
+  if (context_.node.policy.is_top(rank) && context_.node.policy.admission_level <= rank) {
+    return false;
+  }
   const auto found = tables_.find(table);
   return found != tables_.end() && now >= found->second.exempt_until &&
          now < found->second.ready_at;
