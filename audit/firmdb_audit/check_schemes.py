@@ -17,6 +17,7 @@ from firmdb_audit.history import (
     VALID_FOR_SECONDS,
     History,
     Sample,
+    StreamedOutcome,
     Violation,
 )
 
@@ -35,6 +36,8 @@ class _State(NamedTuple):
     is_interrupted: bool = False
     # It had no child, whose result could have stayed unknown, so one must.
     must_resume: bool = False
+    # When its outcome arrived.
+    interrupted_at: float = 0.0
     # Overload made the site skip the previous sample's firing, so this one's needs no outcome.
     is_skipping: bool = False
 
@@ -49,8 +52,10 @@ def _step_once(history: History, state: _State, sample: Sample) -> _Transitions:
     # A sample fires nothing until the interrupted firing has its outcome.
     if is_high and state.is_interrupted:
         start = sample.sampled_at - _RECOVERY_SECONDS
+        # The restart itself can follow the sample.
+        end = max(sample.answered_at, state.interrupted_at)
         if not state.must_resume or any(
-            fault.measure_overlap(start, sample.answered_at) for fault in history.faults
+            fault.measure_overlap(start, end) for fault in history.faults
         ):
             yield state._replace(previous=sample), []
     is_due = is_high and (state.is_interrupted or not state.is_in_episode)
@@ -139,20 +144,20 @@ def _group_firings(history: History) -> defaultdict[tuple[int, str, int], list[i
     return firings
 
 
-def _list_interrupted_firings(history: History) -> dict[tuple[int, str, int], bool]:
-    """Map each firing that a restart interrupted before any write to whether its root failed."""
-    interrupted: dict[tuple[int, str, int], bool] = {}
+def _list_interrupted_firings(history: History) -> dict[tuple[int, str, int], StreamedOutcome]:
+    """Map each firing that a restart interrupted before any write to the outcome that says so."""
+    interrupted: dict[tuple[int, str, int], StreamedOutcome] = {}
     written = set[tuple[int, str, int]]()
     for outcome in history.list_outcomes():
         if outcome.firing and outcome.is_interrupted:
-            interrupted[outcome.firing[:3]] = outcome.parent_id is None
+            interrupted[outcome.firing[:3]] = outcome
         elif (
             outcome.firing
             and outcome.procedure == "audit_act"
             and (outcome.status == "committed" or outcome.reason == "shadow")
         ):
             written.add(outcome.firing[:3])
-    return {key: is_root for key, is_root in interrupted.items() if key not in written}
+    return {key: outcome for key, outcome in interrupted.items() if key not in written}
 
 
 def check_firings(history: History) -> Iterator[Violation]:
@@ -177,9 +182,14 @@ def check_firings(history: History) -> Iterator[Violation]:
                 if not sample.is_accepted:
                     allowed += [(state, []) for state in states]
                 states = {state for state, expected in allowed if expected == observed}
-                if (is_root := interrupted_firings.get((site, scheme, sample.number))) is not None:
+                if outcome := interrupted_firings.get((site, scheme, sample.number)):
                     states = {
-                        state._replace(is_interrupted=True, must_resume=is_root) for state in states
+                        state._replace(
+                            is_interrupted=True,
+                            must_resume=outcome.parent_id is None,
+                            interrupted_at=outcome.received_at,
+                        )
+                        for state in states
                     }
                 if not states:
                     description = f"{sample} fired with {observed}; the model allows {allowed[:4]}"

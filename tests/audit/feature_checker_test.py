@@ -132,6 +132,13 @@ class SchemeTest(FeatureTestCase):
         outcome.message = ""
         self.assert_violations("rule.wrong_hysteresis_firing")
 
+    def test_samples_before_the_restart_do_not_repeat_its_interrupted_firing(self):
+        outcome = self.replace_firing("hysteresis", 1, "stale_reading")
+        outcome.message = "a reading that caused it has expired with a restart of a site"
+        outcome.received_at = 10
+        self.history.faults = [Interval(9, 10, restarted_sites=[0])]
+        self.assert_violations()
+
     def skip_firing(self, scheme, number):
         outcome = StreamedOutcome("skip", "refused", skipped_rules=(f"audit_{scheme}",))
         outcome.event_time = self.history.samples[number].sampled_at
