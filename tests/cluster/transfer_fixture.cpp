@@ -58,11 +58,17 @@ void TransferFixture::wait_for_commits() {
 }
 
 std::vector<Row> TransferFixture::scan_site(SiteId site, const std::string& table) {
+  const std::uint64_t history_loss_count = get_client().get_history_loss_count();
   std::vector<Row> rows;
   ScanPage page;
   do {
-    page = session::get_or_throw(
-        BlockingClient(get_client()).scan_table({site, table, page.timestamp, page.next_key}));
+    Result<ScanPage> result =
+        BlockingClient(get_client()).scan_table({site, table, page.timestamp, page.next_key});
+    // A request ends if it is the client's first contact with a recovered shard.
+    if (get_client().get_history_loss_count() != history_loss_count) {
+      return scan_site(site, table);
+    }
+    page = session::get_or_throw(std::move(result));
     rows.insert(rows.end(), page.rows.begin(), page.rows.end());
   } while (!page.next_key.empty());
   return rows;
