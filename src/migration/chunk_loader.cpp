@@ -13,6 +13,7 @@ struct ItemLoader {
 
   bool operator()(const format2::ClockItem& item) const {
     shard.clock = convert_clock(item.clock);
+    shard.ledger.set_start(shard.clock.ceiling);
     shard.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
     return true;
   }

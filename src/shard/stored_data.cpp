@@ -55,6 +55,9 @@ std::unique_ptr<state::ShardState> replay_stored_data(ShardId shard, const Engin
   data.read_entries([&](ByteView entry) {
     is_decoded = is_decoded && loader.apply_entry(*state, entry).has_value();
   });
+  if (lacks_incarnation(*state)) {
+    state->incarnations.apply_record({shard, state::kUpgradedIncarnation});
+  }
   return is_decoded ? std::move(state) : nullptr;
 }
 
@@ -72,7 +75,7 @@ state::Incarnation verify_old_data(ShardId shard, const EngineOptions& options,
   }
   // If these entries are uncommitted, a site that replaced them treats this disk as foreign. That
   // is safe, and needs a failover during the site's very first log write.
-  return lacks_incarnation(*state) ? state::kUpgradedIncarnation : state->get_disk_incarnation();
+  return state->get_disk_incarnation();
 }
 
 // A leader logs the incarnation in its first entry with a horizon, except in data format 2.

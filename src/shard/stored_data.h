@@ -24,7 +24,8 @@ class StateLoader {
   Bytes decompressed_entry_;
 };
 
-/// Returns nullptr if `data` has an unknown record.
+/// Returns nullptr if `data` has an unknown record. The state of data format 2 gets the incarnation
+/// that its first leader would log.
 std::unique_ptr<state::ShardState> replay_stored_data(ShardId shard, const EngineOptions& options,
                                                       const replication::StoredData& data);
 

@@ -67,6 +67,17 @@ TEST(CheckpointArchiveTest, HoldsPendingWorkAtDifferentPositions) {
   EXPECT_GT(positions.size(), 3);
 }
 
+TEST(CheckpointArchiveTest, TheLedgerStartsAfterTheCheckpoint) {
+  for (const char* name : {"format2-checkpoints", "format4-checkpoints"}) {
+    for (const ArchivedReplica& replica : read_archive(name)) {
+      MigratedState shard(replica.node.site);
+      shard.restore_snapshot(replica.chunks);
+      ASSERT_NE(shard->clock.ceiling, Timestamp{});
+      EXPECT_EQ(shard->ledger.get_coverage().start, shard->clock.ceiling) << name;
+    }
+  }
+}
+
 TEST(CheckpointArchiveTest, TheLogGivesTheStateOfTheCheckpoint) {
   for (const ArchivedReplica& replica : read_archive("format2-checkpoints")) {
     ASSERT_GT(replica.checkpoint_index, 0);
