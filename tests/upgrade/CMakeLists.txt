@@ -9,6 +9,11 @@ foreach(format format2 format3 format4)
     firmdb_add_python_test(upgrade.from_${format}_${name} upgrade
                            FIRMDB_DATA_ARCHIVE=archives/${format}-${name}.tar.xz)
   endforeach()
+  firmdb_add_python_test(upgrade.operations_on_${format} operations
+                         FIRMDB_DATA_ARCHIVE=archives/${format}-checkpoints.tar.xz)
+  # Written with write_rule_data.py and a CHECKPOINT_LOG_BYTES of 65536.
+  firmdb_add_python_test(upgrade.rule_state_of_${format} rule_state
+                         FIRMDB_DATA_ARCHIVE=archives/${format}-rules.tar.xz)
 endforeach()
 firmdb_add_python_test(upgrade.old_directories old_directory)
 # Written by 974354f with write_event_data.py and a CHECKPOINT_LOG_BYTES of 4096.

@@ -105,6 +105,18 @@ class ArchiveTestCase(ClusterTestCase):
                     raise
             time.sleep(0.1)
 
+    def check_transfers(self, acknowledged_ids: list[int]) -> None:
+        ledger = self.query_rows("SELECT site, id, target, amount FROM ledger")
+        self.assertLessEqual(set(acknowledged_ids), {row[1] for row in ledger})
+        expected = {(site, index): INITIAL_BALANCE for site in SITES for index in (0, 1)}
+        for site, _, target, amount in ledger:
+            expected[site, 0] -= amount
+            expected[target, 1] += amount
+        accounts = self.query_rows("SELECT site, id, balance FROM account WHERE id <> 2")
+        self.assertEqual({(site, index): balance for site, index, balance in accounts}, expected)
+        fee_total = self.query_rows("SELECT sum(balance) FROM account WHERE id = 2")
+        self.assertEqual(fee_total, [(len(SITES) * INITIAL_BALANCE,)])
+
     def check_definitions_and_values(self) -> None:
         self.assertEqual(
             self.query_csv("SELECT * FROM sample WHERE site = 1"),
@@ -138,18 +150,6 @@ class UpgradeTest(ArchiveTestCase):
                     record_count = end_sequence - stream.start_sequence
                     streams[f"{kind} {site}"] = [next(stream) for _ in range(record_count)]
         return streams
-
-    def check_transfers(self, acknowledged_ids: list[int]) -> None:
-        ledger = self.query_rows("SELECT site, id, target, amount FROM ledger")
-        self.assertLessEqual(set(acknowledged_ids), {row[1] for row in ledger})
-        expected = {(site, index): INITIAL_BALANCE for site in SITES for index in (0, 1)}
-        for site, _, target, amount in ledger:
-            expected[site, 0] -= amount
-            expected[target, 1] += amount
-        accounts = self.query_rows("SELECT site, id, balance FROM account WHERE id <> 2")
-        self.assertEqual({(site, index): balance for site, index, balance in accounts}, expected)
-        fee_total = self.query_rows("SELECT sum(balance) FROM account WHERE id = 2")
-        self.assertEqual(fee_total, [(len(SITES) * INITIAL_BALANCE,)])
 
     def check_outcomes(self, outcomes: list[firmdb.Outcome]) -> None:
         self.assertEqual(len({outcome.transaction_id for outcome in outcomes}), len(outcomes))
