@@ -212,3 +212,9 @@ site's clock is behind the rule's site's.
 
 While a sensor's clock differs from its site's, and the site is not outvoted, its samples are ignored as expired or
 rejected as being in the future.
+
+## A failover soon after a restart
+
+Seed 7300277 failed `P3.one_reading_version`. A site restarted, its clocks stepped back before its first election, and that leader failed 350 ms later. The successor expired the site's readings, so a resent sample was stored again and got a second version.
+No answer was wrong, but a failover should expire nothing. A restarted follower adopted the logged offset only once, at the term's first entry, and the leader logged the step that it had inferred in its second. The follower then waited 500 ms, as for a step
+that it might still measure. It now adopts the logged offset until its steady time has once agreed with a leader's.

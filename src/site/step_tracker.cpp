@@ -1,5 +1,7 @@
 #include "site/step_tracker.h"
 
+#include <utility>
+
 namespace firmdb::site {
 namespace {
 
@@ -64,7 +66,7 @@ void StepTracker::adopt_log(Instant now, Duration logged_offset, WallTime logged
   const Duration unlogged_time = last_forward_step_time_ - logged_time;
   unlogged_forward_offset_ =
       unlogged_time > tolerance ? std::min(unlogged_time, get_pending_forward_sum()) : Duration();
-  is_continuous_ = was_continuous_ = has_followed_leader_ = true;
+  is_continuous_ = was_continuous_ = true;
 }
 
 bool StepTracker::check_missed_forward_step(Duration logged_sum, Duration tolerance) {

@@ -6,7 +6,8 @@
 // a suspension of the machine.
 #pragma once
 
-#include <utility>
+#include <algorithm>
+#include <optional>
 
 #include "base/actor.h"
 
@@ -33,8 +34,9 @@ class StepTracker {
   /// Compares steady time with the applied log, which is a running leader's if `is_log_current`.
   void update_continuity(Instant now, Duration logged_offset, WallTime logged_time,
                          Duration tolerance, bool is_log_current) {
-    if (is_log_current && !std::exchange(has_followed_leader_, true)) {
-      // These steps precede this replica's start, so it cannot measure them too.
+    if (is_log_current && !was_continuous_) {
+      // These steps precede this replica's start, so it cannot measure them too. A leader that
+      // infers one at its election logs it only after the first entry of its term.
       raise_offset(logged_offset, now.wall);
     }
     is_continuous_ = (is_continuous_ || is_log_current) && logged_offset <= offset_ + tolerance &&
@@ -124,7 +126,6 @@ class StepTracker {
   Duration step_margin_{};
   WallTime last_forward_step_time_;
   Duration unlogged_forward_offset_{};
-  bool has_followed_leader_ = false;
   bool is_continuous_ = false;
   bool was_continuous_ = false;
 };

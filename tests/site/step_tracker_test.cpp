@@ -22,6 +22,20 @@ TEST(StepTrackerTest, NewLeaderInfersTheCorrectionOfALoggedStepThatItMissed) {
   EXPECT_EQ(steps.get_unlogged_forward_offset(), 8h);
 }
 
+TEST(StepTrackerTest, RestartedFollowerAdoptsAStepThatIsLoggedAfterTheFirstEntry) {
+  constexpr Duration kTolerance = 12ms;
+  const Instant start{MonotonicTime(1s), WallTime(100h)};
+  const WallTime logged_time = start.wall + 8h;
+  StepTracker steps;
+  steps.observe_time(start, {}, kTolerance);
+  steps.update_continuity(start, {}, logged_time, kTolerance, true);
+  EXPECT_FALSE(steps.is_continuous());
+
+  steps.update_continuity(start, 8h, logged_time, kTolerance, true);
+  EXPECT_TRUE(steps.is_continuous());
+  EXPECT_EQ(steps.get_offset(), 8h);
+}
+
 class LateMeasurementTest : public testing::Test {
  protected:
   static constexpr Duration kTolerance = 12ms;
