@@ -450,7 +450,7 @@ class Core final : public ClientCore {
       context_.reset_catalog_version();
     }
     ++history_loss_count_;
-    requests_.expire_requests(shard);
+    requests_.handle_history_loss(shard);
     tables_.reset_tables();
     streams_.handle_history_loss(shard);
     if (home != nullptr) {

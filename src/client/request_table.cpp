@@ -102,7 +102,7 @@ void RequestTable::resend_requests(ShardId shard) {
   }
 }
 
-void RequestTable::expire_requests(ShardId shard) {
+void RequestTable::handle_history_loss(ShardId shard) {
   std::vector<protocol::RequestId> ids;
   for (const auto& [id, entry] : entries_) {
     if (entry.options.shard == shard) {
@@ -110,7 +110,11 @@ void RequestTable::expire_requests(ShardId shard) {
     }
   }
   for (const protocol::RequestId id : ids) {
-    expire_entry(id);
+    const bool is_sent = entries_.at(id).sent_epoch != 0;
+    fail_entry(id, {is_sent ? Reason::kDeadlineMissed : Reason::kSiteUnreachable,
+                    fmt::format("site {} was recovered, erased or restored since this client last "
+                                "heard it; later requests use its present data",
+                                shard)});
   }
 }
 
@@ -146,19 +150,22 @@ void RequestTable::run_timers() {
 }
 
 void RequestTable::expire_entry(protocol::RequestId id) {
-  auto node = entries_.extract(id);
-  Entry& entry = node.mapped();
+  const Entry& entry = entries_.at(id);
   const ShardId shard = entry.options.shard;
   const std::string receiver =
       entry.options.replica
           ? fmt::format("node {}", config::format_node(make_node_id(shard, *entry.options.replica)))
           : fmt::format("site {}", shard);
+  fail_entry(id, entry.sent_epoch == 0
+                     ? context_.use_session(shard).make_unreachable_error()
+                     : Error{Reason::kDeadlineMissed,
+                             fmt::format("{} did not reply before the timeout", receiver)});
+}
+
+void RequestTable::fail_entry(protocol::RequestId id, Error error) {
+  auto node = entries_.extract(id);
   context_.release_operation();
-  context_.defer_callback(
-      std::move(entry.callback),
-      entry.sent_epoch == 0 ? context_.use_session(shard).make_unreachable_error()
-                            : Error{Reason::kDeadlineMissed,
-                                    fmt::format("{} did not reply before the timeout", receiver)});
+  context_.defer_callback(std::move(node.mapped().callback), std::move(error));
 }
 
 void RequestTable::close() {

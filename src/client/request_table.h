@@ -77,8 +77,8 @@ class RequestTable {
   [[nodiscard]] bool was_sent_after(protocol::RequestId id, protocol::Term term) const;
   /// Sends, oldest first, what the current leader of `shard` has not been sent.
   void resend_requests(ShardId shard);
-  /// Ends the requests to `shard` as if they had timed out.
-  void expire_requests(ShardId shard);
+  /// Ends the requests to `shard` with the reason of a timeout.
+  void handle_history_loss(ShardId shard);
   void run_timers();
   /// Calls `retry` from run_timers() after kRetryDelay, or from close().
   void schedule_retry(std::function<void()> retry);
@@ -107,6 +107,7 @@ class RequestTable {
   bool has_ended_term(const Entry& entry);
   void run_retries(MonotonicTime time);
   void expire_entry(protocol::RequestId id);
+  void fail_entry(protocol::RequestId id, Error error);
 
   Context& context_;
   Map entries_;

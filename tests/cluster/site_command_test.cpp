@@ -151,6 +151,18 @@ TEST_F(SiteCommandTest, SiteThatIsAddedLaterWorksWithTheRecoveredOne) {
   EXPECT_THAT(list_half_lost(), testing::IsEmpty());
 }
 
+TEST_F(SiteCommandTest, RequestThatOutlastsAnErasedSiteNamesTheCause) {
+  start_cluster(make_test_config(1, 1));
+  apply_definitions(kTransferDefinitions);
+  create_accounts(0);
+  destroy_site(0);
+  Future<Result<ScanPage>> page;
+  get_client().scan_table({0, "account"}, page.get_callback());
+  get_cluster().start_nodes();
+  EXPECT_THAT(std::get<Error>(page.wait_for_result()).message,
+              HasSubstr("site 0 was recovered, erased or restored"));
+}
+
 TEST_F(SiteCommandTest, RefusesBadArguments) {
   start_cluster(make_test_config(2, 1));
   EXPECT_THAT(run_recovery(1, {"tape"}, "--dry-run", 2), HasSubstr("expected `replica"));
