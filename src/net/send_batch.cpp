@@ -2,6 +2,8 @@
 
 #include <netinet/udp.h>
 
+#include <utility>
+
 namespace firmdb::net {
 
 void SendBatch::add_datagram(const SocketAddress& destination, std::size_t byte_count,
@@ -18,25 +20,50 @@ void SendBatch::add_datagram(const SocketAddress& destination, std::size_t byte_
                            {&buffer_[byte_count_], byte_count},
                            static_cast<std::uint16_t>(byte_count),
                            1};
+    ++unsent_count_;
   }
   byte_count_ += byte_count;
 }
 
 void SendBatch::send_datagrams(const SocketGroup& sockets) {
-  std::array<mmsghdr, kMaxRunCount> headers;
-  for (std::size_t index = 0; index < run_count_; ++index) {
-    headers[index] = {runs_[index].make_header()};
+  send_runs(std::span(runs_).first(run_count_).last(std::exchange(unsent_count_, 0)), sockets);
+}
+
+void SendBatch::offer_runs() { offer_ += kOneRun * std::exchange(unsent_count_, 0); }
+
+void SendBatch::withdraw_offer() { unsent_count_ += offer_.fetch_and(kSendingBit) / kOneRun; }
+
+bool SendBatch::send_offered_run(const SocketGroup& sockets) {
+  std::size_t offer = offer_;
+  if (offer == 0 || !offer_.compare_exchange_strong(offer, offer - kOneRun + kSendingBit)) {
+    return false;
   }
-  for (std::size_t index = 0; index < run_count_;) {
-    const int result = sockets.send_messages(std::span(headers).subspan(index, run_count_ - index));
+  send_runs({&runs_[run_count_ - (offer / kOneRun)], 1}, sockets);
+  offer_ -= kSendingBit;
+  return true;
+}
+
+bool SendBatch::try_clear() {
+  if (offer_ != 0) {
+    return false;
+  }
+  run_count_ = byte_count_ = 0;
+  return true;
+}
+
+void SendBatch::send_runs(std::span<Run> runs, const SocketGroup& sockets) {
+  std::array<mmsghdr, kMaxRunCount> headers;
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    headers[index] = {runs[index].make_header()};
+  }
+  for (std::size_t index = 0; index < runs.size();) {
+    const int result = sockets.send_messages(std::span(headers).first(runs.size()).subspan(index));
     if (result < 0) {
-      runs_[index].send_separately(sockets);
+      runs[index].send_separately(sockets);
     }
     // An error refers to the first run, and must not hold back those for other peers.
     index += std::max(result, 1);
   }
-  run_count_ = 0;
-  byte_count_ = 0;
 }
 
 // The kernel refuses a whole run if its segments exceed the interface's MTU, or if the route cannot

@@ -189,7 +189,7 @@ void Transport::handle_record(Peer& peer, SessionKeys& keys, ByteView datagram,
 }
 
 void Transport::flush_peers(MonotonicTime horizon) {
-  if (horizon < schedule_.get_next_time()) {
+  if (horizon < get_next_send_time()) {
     return;
   }
   for (Peer* peer : schedule_.take_due_peers(horizon)) {
@@ -232,8 +232,12 @@ void Transport::send_packet(const Session& session, ByteView packet) {
   }
 }
 
+MonotonicTime Transport::get_next_send_time() const {
+  return std::min(schedule_.get_next_time(), context_.socket.get_next_send_time());
+}
+
 MonotonicTime Transport::get_next_time() const {
-  MonotonicTime time = schedule_.get_next_time();
+  MonotonicTime time = get_next_send_time();
   for (const DelayQueue& queue : delay_queues_) {
     time = std::min(time, queue.get_next_time());
   }

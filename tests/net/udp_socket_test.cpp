@@ -2,10 +2,14 @@
 
 #include <gtest/gtest.h>
 #include <poll.h>
+#include <sched.h>
 
 #include <random>
 #include <set>
+#include <thread>
 
+#include "base/cpu_affinity.h"
+#include "net/clocks.h"
 #include "net/load_monitor.h"
 
 namespace firmdb::net {
@@ -31,6 +35,9 @@ TEST(UdpSocketTest, KeepsDatagramBoundariesWithSegmentationAndTheSendThread) {
       }
     }
     socket.send_batch();
+    while (socket.get_next_send_time() != kNever) {
+      socket.send_batch();
+    }
     while (!expected.empty()) {
       pollfd request{socket.get_descriptors().front(), POLLIN, 0};
       ASSERT_EQ(::poll(&request, 1, 60'000), 1);
@@ -39,6 +46,68 @@ TEST(UdpSocketTest, KeepsDatagramBoundariesWithSegmentationAndTheSendThread) {
       }
     }
   }
+}
+
+/// Returns the first byte of each of the next `count` datagrams.
+Bytes receive_first_bytes(UdpSocket& socket, std::size_t count) {
+  Bytes bytes;
+  pollfd request{socket.get_descriptors().front(), POLLIN, 0};
+  while (bytes.size() < count && ::poll(&request, 1, 60'000) == 1) {
+    for (const ReceivedDatagram& datagram : socket.receive_batch()) {
+      bytes += datagram.bytes.front();
+    }
+  }
+  return bytes;
+}
+
+TEST(SendBatchTest, TheOwnerSendsExactlyTheRunsThatTheHelperHasNotClaimed) {
+  EndpointCounters counters;
+  UdpSocket receiver(Address{"127.0.0.1", 0}, counters);
+  const SocketGroup sockets(Address{"127.0.0.1", 0}, ReceiveQueues::kShared);
+  SendBatch batch;
+  const Bytes expected = "abcd";
+  for (std::size_t claimed_count = 0; claimed_count <= expected.size(); ++claimed_count) {
+    for (const char byte : expected) {
+      batch.get_free_space().front() = byte;
+      batch.add_datagram(receiver.get_address(), 1, 1);
+    }
+    EXPECT_FALSE(batch.send_offered_run(sockets));
+    batch.offer_runs();
+    for (std::size_t count = 0; count < claimed_count; ++count) {
+      EXPECT_TRUE(batch.send_offered_run(sockets));
+    }
+    EXPECT_EQ(batch.has_offered_runs(), claimed_count < expected.size());
+    batch.withdraw_offer();
+    EXPECT_FALSE(batch.send_offered_run(sockets));
+    batch.send_datagrams(sockets);
+    EXPECT_EQ(receive_first_bytes(receiver, expected.size()), expected);
+    ASSERT_TRUE(batch.try_clear());
+  }
+}
+
+// The helper inherits the caller's single CPU, and so runs only while the caller sleeps.
+TEST(UdpSocketTest, SendsOverdueBatchesWhileTheSendThreadHasNoCpu) {
+  std::thread([] {
+    ASSERT_TRUE(set_allowed_cpus({::sched_getcpu()}));
+    EndpointCounters counters;
+    UdpSocket socket(Address{"127.0.0.1", 0}, counters);
+    socket.set_offloaded(true);
+    for (int offered_count = 0; offered_count < 20;) {
+      socket.send_batch();
+      std::this_thread::sleep_for(100us);
+      socket.reserve_datagram().front() = 'x';
+      socket.commit_datagram(socket.get_address(), 1);
+      socket.send_batch();
+      if (const MonotonicTime due_time = socket.get_next_send_time(); due_time != kNever) {
+        ++offered_count;
+        while (read_monotonic_clock() < due_time) {
+        }
+        socket.send_batch();
+        ASSERT_EQ(socket.get_next_send_time(), kNever);
+      }
+      ASSERT_EQ(receive_first_bytes(socket, 1), "x");
+    }
+  }).join();
 }
 
 TEST(LoadMonitorTest, HasHysteresis) {
