@@ -7,19 +7,21 @@
 namespace firmdb::net {
 
 void SendBatch::add_datagram(const SocketAddress& destination, std::size_t byte_count,
-                             std::size_t max_run_bytes) {
+                             std::size_t max_run_bytes,
+                             const std::shared_ptr<const RecordKey>& key) {
   Run* const last = empty() ? nullptr : &runs_[run_count_ - 1];
   if (last != nullptr && last->segment_count < kMaxSegmentCount &&
       byte_count <= last->segment_bytes && last->bytes.iov_len + byte_count <= max_run_bytes &&
       last->bytes.iov_len == last->segment_count * last->segment_bytes &&
-      last->destination == destination) {
+      last->destination == destination && last->key == key) {
     last->bytes.iov_len += byte_count;
     ++last->segment_count;
   } else {
     runs_[run_count_++] = {destination,
                            {&buffer_[byte_count_], byte_count},
                            static_cast<std::uint16_t>(byte_count),
-                           1};
+                           1,
+                           key};
     ++unsent_count_;
   }
   byte_count_ += byte_count;
@@ -47,6 +49,9 @@ bool SendBatch::try_clear() {
   if (offer_ != 0) {
     return false;
   }
+  for (Run& run : std::span(runs_).first(run_count_)) {
+    run.key.reset();
+  }
   run_count_ = byte_count_ = 0;
   return true;
 }
@@ -54,6 +59,7 @@ bool SendBatch::try_clear() {
 void SendBatch::send_runs(std::span<Run> runs, const SocketGroup& sockets) {
   std::array<mmsghdr, kMaxRunCount> headers;
   for (std::size_t index = 0; index < runs.size(); ++index) {
+    runs[index].seal_records();
     headers[index] = {runs[index].make_header()};
   }
   for (std::size_t index = 0; index < runs.size();) {
@@ -63,6 +69,12 @@ void SendBatch::send_runs(std::span<Run> runs, const SocketGroup& sockets) {
     }
     // An error refers to the first run, and must not hold back those for other peers.
     index += std::max(result, 1);
+  }
+}
+
+void SendBatch::Run::seal_records() const {
+  for (std::size_t offset = 0; key && offset < bytes.iov_len; offset += segment_bytes) {
+    key->seal_record(static_cast<char*>(bytes.iov_base) + offset);
   }
 }
 

@@ -7,8 +7,10 @@
 
 #include <array>
 #include <atomic>
+#include <memory>
 #include <span>
 
+#include "net/record_cipher.h"
 #include "net/socket_group.h"
 
 namespace firmdb::net {
@@ -22,8 +24,10 @@ class SendBatch {
 
   /// These require !is_full().
   std::span<char> get_free_space() { return {&buffer_[byte_count_], kMaxDatagramBytes}; }
+  /// With a `key`, the datagram is a record, which the thread that sends it seals.
   void add_datagram(const SocketAddress& destination, std::size_t byte_count,
-                    std::size_t max_run_bytes);
+                    std::size_t max_run_bytes,
+                    const std::shared_ptr<const RecordKey>& key = nullptr);
 
   /// Sends the runs that no thread has claimed. A datagram that the kernel refuses is lost.
   void send_datagrams(const SocketGroup& sockets);
@@ -55,8 +59,10 @@ class SendBatch {
     iovec bytes{};
     std::uint16_t segment_bytes = 0;
     std::size_t segment_count = 0;
+    std::shared_ptr<const RecordKey> key;
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control{};
 
+    void seal_records() const;
     msghdr make_header();
     void send_separately(const SocketGroup& sockets) const;
   };

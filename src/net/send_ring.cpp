@@ -30,8 +30,9 @@ std::span<char> SendRing::reserve_datagram() {
 }
 
 void SendRing::commit_datagram(const SocketAddress& destination, std::size_t byte_count,
-                               std::size_t max_run_bytes) {
-  get_batch(open_index_).add_datagram(destination, byte_count, max_run_bytes);
+                               std::size_t max_run_bytes,
+                               const std::shared_ptr<const RecordKey>& key) {
+  get_batch(open_index_).add_datagram(destination, byte_count, max_run_bytes, key);
 }
 
 void SendRing::submit_batch() {

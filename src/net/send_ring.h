@@ -22,7 +22,7 @@ class SendRing {
   /// Returns kMaxDatagramBytes of space for the next datagram.
   std::span<char> reserve_datagram();
   void commit_datagram(const SocketAddress& destination, std::size_t byte_count,
-                       std::size_t max_run_bytes);
+                       std::size_t max_run_bytes, const std::shared_ptr<const RecordKey>& key);
   /// Call it again by get_next_time(), even without a new datagram.
   void submit_batch();
   [[nodiscard]] MonotonicTime get_next_time() const;

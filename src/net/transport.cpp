@@ -223,12 +223,13 @@ void Transport::send_packet(const Session& session, ByteView packet) {
   const SessionKeys& keys = *session.keys.current;
   const Envelope envelope = context_.make_envelope(DatagramType::kData, keys.id);
   const std::span<char> datagram = context_.socket.reserve_datagram();
-  if (const std::size_t size = keys.cipher->encrypt_record(envelope, packet, datagram)) {
+  if (const std::size_t size = keys.cipher->write_record(envelope, packet, datagram)) {
     const std::size_t padding_bytes =
         session.connection.get_path_mtu().get_padded_bytes(packet.size()) - packet.size();
     std::ranges::fill(datagram.subspan(size, padding_bytes), '\0');
     context_.socket.commit_datagram(session.address, size + padding_bytes,
-                                    session.connection.get_max_run_bytes());
+                                    session.connection.get_max_run_bytes(),
+                                    keys.cipher->get_send_key());
   }
 }
 
