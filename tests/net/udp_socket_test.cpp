@@ -17,6 +17,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
+void send_all_batches(UdpSocket& socket) {
+  socket.send_batch();
+  while (socket.get_next_send_time() != kNever) {
+    socket.send_batch();
+  }
+}
+
 TEST(UdpSocketTest, KeepsDatagramBoundariesWithSegmentationAndTheSendThread) {
   EndpointCounters counters;
   UdpSocket socket(Address{"127.0.0.1", 0}, counters);
@@ -34,15 +41,45 @@ TEST(UdpSocketTest, KeepsDatagramBoundariesWithSegmentationAndTheSendThread) {
         socket.send_batch();
       }
     }
-    socket.send_batch();
-    while (socket.get_next_send_time() != kNever) {
-      socket.send_batch();
-    }
+    send_all_batches(socket);
     while (!expected.empty()) {
       pollfd request{socket.get_descriptors().front(), POLLIN, 0};
       ASSERT_EQ(::poll(&request, 1, 60'000), 1);
       for (const ReceivedDatagram& datagram : socket.receive_batch()) {
         ASSERT_TRUE(expected.extract(Bytes(datagram.bytes)));
+      }
+    }
+  }
+}
+
+TEST(UdpSocketTest, SealsEachRecordOnceWithItsOwnKeyOnEitherThread) {
+  constexpr std::size_t kRecordCount = 40;
+  const KeyUsage max_usage = TransportOptions().max_key_usage;
+  const std::array<RecordSecret, 2> secrets{{{.key = {1}}, {.key = {2}}}};
+  std::array<RecordCipher, 2> ciphers{
+      {{secrets[0], secrets[0], max_usage}, {secrets[1], secrets[1], max_usage}}};
+  const Bytes plaintext(1000, 'p');
+  std::array<char, kMaxDatagramBytes> buffer{};
+  EndpointCounters counters;
+  UdpSocket socket(Address{"127.0.0.1", 0}, counters);
+  for (int round = 0; round < 200; ++round) {
+    socket.set_offloaded(round % 8 != 0);
+    for (std::size_t index = 0; index < kRecordCount; ++index) {
+      const auto location = static_cast<SiteId>(index / 3 % 2);
+      RecordCipher& cipher = ciphers.at(location);
+      socket.commit_datagram(
+          socket.get_address(),
+          cipher.write_record({.location = location}, plaintext, socket.reserve_datagram()),
+          SIZE_MAX, cipher.get_send_key());
+    }
+    send_all_batches(socket);
+    for (std::size_t count = 0; count < kRecordCount;) {
+      pollfd request{socket.get_descriptors().front(), POLLIN, 0};
+      ASSERT_EQ(::poll(&request, 1, 60'000), 1);
+      for (const ReceivedDatagram& datagram : socket.receive_batch()) {
+        RecordCipher& cipher = ciphers.at(parse_envelope(datagram.bytes).value().location);
+        ASSERT_EQ(cipher.decrypt_record(datagram.bytes, buffer).plaintext, plaintext);
+        ++count;
       }
     }
   }
