@@ -1,5 +1,6 @@
 #include "net/send_ring.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "net/clocks.h"
@@ -11,8 +12,10 @@ namespace {
 /// until there has been no batch for several of the loop's iterations.
 constexpr Duration kPollInterval = std::chrono::microseconds(60);
 constexpr Duration kMaxIdleTime = std::chrono::milliseconds(3);
-/// A helper that has not run for this long is waiting for a CPU.
-constexpr Duration kMaxHelperSilence = std::chrono::microseconds(200);
+/// Each poll costs a wake-up, and a busy loop rarely has its next batch sooner than this.
+constexpr Duration kMinBatchInterval = std::chrono::microseconds(350);
+/// A helper that is this late is waiting for a CPU.
+constexpr Duration kMaxHelperLateness = std::chrono::microseconds(300);
 
 }  // namespace
 
@@ -77,7 +80,7 @@ bool SendRing::prepare_helper(MonotonicTime now) {
     }
     thread_->post_task([this] { poll_batches(); });
   }
-  return now - helper_seen_at_.load() < kMaxHelperSilence;
+  return now - helper_due_at_.load() < kMaxHelperLateness;
 }
 
 // All offers end before the first send, or the helper would overtake with a later batch.
@@ -91,12 +94,16 @@ void SendRing::send_offered_batches() {
 }
 
 void SendRing::poll_batches() {
-  const auto record_time = [this] { return helper_seen_at_ = read_monotonic_clock(); };
-  while (record_time() - helper_needed_at_.load() < kMaxIdleTime) {
+  while (read_monotonic_clock() - helper_needed_at_.load() < kMaxIdleTime) {
+    MonotonicTime next_batch_at;
     while (get_batch(find_first_offered()).send_offered_run(sockets_)) {
-      record_time();
+      helper_due_at_ = read_monotonic_clock();
+      next_batch_at = helper_needed_at_.load() + kMinBatchInterval;
     }
-    std::this_thread::sleep_for(kPollInterval);
+    const MonotonicTime now = read_monotonic_clock();
+    const Duration sleep_time = std::max(kPollInterval, next_batch_at - now);
+    helper_due_at_ = now + sleep_time;
+    std::this_thread::sleep_for(sleep_time);
   }
   is_helper_polling_ = false;
 }

@@ -13,7 +13,7 @@ namespace firmdb::net {
 class SendRing {
  public:
   /// How long a batch waits for the helper.
-  static constexpr Duration kMaxHelperDelay = std::chrono::microseconds(350);
+  static constexpr Duration kMaxHelperDelay = std::chrono::microseconds(500);
 
   explicit SendRing(const SocketGroup& sockets) : sockets_(sockets) {}
   /// Sends the submitted batches.
@@ -35,7 +35,7 @@ class SendRing {
   SendBatch& get_batch(std::uint32_t index) { return batches_[index % kBatchCount]; }
   /// Returns the index of the oldest batch with offered runs, or `open_index_`.
   [[nodiscard]] std::uint32_t find_first_offered() const;
-  /// Starts the helper if it has stopped. Returns true if it has just had a CPU.
+  /// Starts the helper if it has stopped. Returns false if it seems to wait for a CPU.
   bool prepare_helper(MonotonicTime now);
   void send_offered_batches();
   /// Runs on the helper thread.
@@ -48,9 +48,9 @@ class SendRing {
   /// Only the batches from `first_index_` to before `open_index_` can have offered runs.
   std::atomic<std::uint32_t> first_index_ = 0;
   std::atomic<std::uint32_t> open_index_ = 0;
-  /// When the caller last had a use for the helper, and when that last ran.
+  /// When the caller last had a use for the helper, and when that should next run.
   std::atomic<MonotonicTime> helper_needed_at_{};
-  std::atomic<MonotonicTime> helper_seen_at_{};
+  std::atomic<MonotonicTime> helper_due_at_{};
   std::atomic<bool> is_helper_polling_ = false;
   std::optional<TaskThread> thread_;
 };
