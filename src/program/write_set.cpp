@@ -134,7 +134,10 @@ void encode_write_set(SortedRows rows, std::span<SiteTerm> terms, bool is_uncond
         first_term, terms.end(), [&](const SiteTerm& term) { return term.row->shard != shard; });
     const std::uint32_t begin = get_offset();
     encode_work({first_row, last_row}, {first_term, last_term}, is_unconditional, writer);
-    writes.parts.push_back({shard, begin, get_offset()});
+    const bool has_write =
+        (*first_row)->operation.kind ||
+        std::any_of(first_row, last_row, [](auto* row) { return row->operation.kind.has_value(); });
+    writes.parts.push_back({shard, begin, get_offset(), !has_write});
     first_row = last_row;
     first_term = last_term;
   }

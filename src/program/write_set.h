@@ -15,6 +15,8 @@ struct WriteSet {
     /// The range of `bytes` that holds the shard's encoded SiteWork.
     std::uint32_t begin = 0;
     std::uint32_t end = 0;
+    /// It has guards, and no write.
+    bool is_guard_only = false;
   };
 
   /// In shard order.

@@ -11,9 +11,19 @@ void add_shard(state::ShardList& shards, ShardId shard) {
   }
 }
 
+/// Adds those of `candidates` that have `slot`.
+void add_shards(state::ShardList& shards, std::span<const state::ShardSlots> candidates,
+                state::Slot slot) {
+  for (const auto& [shard, slots] : candidates) {
+    if ((slots & state::to_mask(slot)) != 0) {
+      add_shard(shards, shard);
+    }
+  }
+}
+
 }  // namespace
 
-void CommitIndex::add_page(ShardId owner, const state::LedgerPage& page) {
+void CommitIndex::add_page(ShardId owner, ShardId peer, const state::LedgerPage& page) {
   coverage_start_ = std::max(coverage_start_, page.coverage_start);
   for (ByteReader reader(page.entries); !reader.is_at_end();) {
     state::LedgerEntry entry;
@@ -21,17 +31,27 @@ void CommitIndex::add_page(ShardId owner, const state::LedgerPage& page) {
     if (reader.has_failed()) {
       throw std::runtime_error(fmt::format("the ledger of site {} is malformed", owner));
     }
-    add_entry(owner, entry);
+    if (entry.kind == state::LedgerEntryKind::kUnchanged) {
+      add_unchanged_slot(peer, {entry.block, state::get_first_slot(entry.slots)});
+    } else {
+      add_entry(owner, entry);
+    }
   }
 }
 
 void CommitIndex::add_entry(ShardId owner, const state::LedgerEntry& entry) {
-  const auto participants =
-      decode_bytes<decltype(state::BlockRecord::participants)>(entry.participants);
+  decltype(state::BlockRecord::participants) participants;
+  std::vector<state::ShardSlots> guard_only_slots;
+  if (ByteReader reader(entry.participants); !reader.is_at_end()) {
+    decode_from(reader, participants);
+    while (!reader.is_at_end() && !reader.has_failed()) {
+      decode_from(reader, guard_only_slots.emplace_back());
+    }
+  }
   ByteReader transactions(entry.transactions);
   for (const state::Slot slot : state::SlotRange(entry.slots)) {
     SlotHistory& history = slots_[{entry.block, slot}];
-    if (entry.is_discarded) {
+    if (entry.kind == state::LedgerEntryKind::kDiscard) {
       add_shard(history.discarders, owner);
       history.discarded_at = entry.timestamp.value_or(Timestamp{});
     } else if (entry.timestamp) {
@@ -39,13 +59,10 @@ void CommitIndex::add_entry(ShardId owner, const state::LedgerEntry& entry) {
     } else {
       add_shard(history.voters, owner);
     }
-    if (participants) {
+    if (!participants.empty()) {
       decode_from(transactions, history.transaction);
-      for (const auto& [shard, written_slots] : *participants) {
-        if ((written_slots & state::to_mask(slot)) != 0) {
-          add_shard(history.participants, shard);
-        }
-      }
+      add_shards(history.participants, participants, slot);
+      add_shards(history.guarding_shards, guard_only_slots, slot);
       std::ranges::sort(history.participants);
     }
   }

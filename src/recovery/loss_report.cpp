@@ -55,6 +55,12 @@ LossReport make_loss_report(std::span<const ShardId> lost_shards, const CommitIn
       }
       LostCommit commit{history.transaction, *timestamp};
       for (const ShardId shard : history.participants) {
+        if (absl::c_linear_search(history.guarding_shards, shard) ||
+            std::ranges::any_of(indexes, [&](const CommitIndex* other) {
+              return other->is_unchanged(shard, slot);
+            })) {
+          continue;
+        }
         const bool is_kept = !absl::c_linear_search(lost_shards, shard) ||
                              source.has_commit(shard, slot, *timestamp);
         (is_kept ? commit.keeping_shards : commit.lacking_shards).push_back(shard);

@@ -20,7 +20,7 @@ void ReplicaSource::add_replica(ShardId shard, const replication::StoredData& da
   for (const ShardId peer : ledger.list_peers()) {
     for (std::optional<std::uint64_t> index = 0; index;) {
       const state::LedgerPage page = ledger.read_page(peer, *index);
-      replica.ledger.add_page(shard, page);
+      replica.ledger.add_page(shard, peer, page);
       index = page.next_index;
     }
   }
@@ -142,6 +142,9 @@ void ReplicaSource::complete_votes(const OutcomeFinder& find_outcome) {
       }
     }
     apply_committed_writes(*replica.state);
+    for (const state::UnchangedSlot& slot : replica.state->votes.get_unchanged_slots()) {
+      replica.ledger.add_unchanged_slot(shard, slot.id);
+    }
   }
 }
 

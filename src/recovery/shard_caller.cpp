@@ -57,16 +57,20 @@ CommitIndex ShardCaller::read_ledgers(std::span<const ShardId> owners,
     for (const ShardId peer : peers) {
       steps.emplace_back(owner, state::LedgerStep{peer});
     }
+    if (!absl::c_linear_search(peers, owner)) {
+      steps.emplace_back(owner, state::LedgerStep{owner});
+    }
   }
   CommitIndex index;
   while (!steps.empty()) {
     const std::vector<state::LedgerPage> pages = call_shards<state::LedgerPage>(steps);
     auto page = pages.begin();
     for (const auto& [owner, step] : std::exchange(steps, {})) {
-      index.add_page(owner, *page);
+      const ShardId peer = std::get<state::LedgerStep>(step).peer;
+      index.add_page(owner, peer, *page);
       if (const std::optional<std::uint64_t> next_index = page++->next_index) {
         steps.emplace_back(owner,
-                           state::LedgerStep{std::get<state::LedgerStep>(step).peer, *next_index});
+                           state::LedgerStep{peer, *next_index});
       }
     }
   }

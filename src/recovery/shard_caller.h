@@ -43,7 +43,7 @@ class ShardCaller {
 
   Surveys run_steps(const ShardSteps& steps);
   Surveys run_step(std::span<const ShardId> shards, const Step& step);
-  /// Returns what the ledgers of `owners` have of `peers`.
+  /// Returns what the ledgers of `owners` have of `peers` and of themselves.
   CommitIndex read_ledgers(std::span<const ShardId> owners, std::span<const ShardId> peers);
 
  private:

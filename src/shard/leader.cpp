@@ -207,6 +207,8 @@ void Leader::handle_site_message(ShardId sender, site::Message& message) {
           [&](site::ArmingRequest& body) { arming_.handle_request(sender, body); },
           [&](state::ArmingPage& body) { arming_.handle_page(sender, body); },
           [&](site::ArmingReply& body) { confirmer_.handle_reply(sender, body); },
+          [&](site::UnchangedSlots& body) { unchanged_slots_.handle_entries(sender, body); },
+          [&](site::UnchangedSlotsLogged& body) { unchanged_slots_.handle_logged(sender, body); },
           [&](site::CatalogRequest& body) { catalog_service_.handle_request(sender, body); },
           [&](state::CatalogChunk& body) { catalog_service_.handle_chunk(sender, body); }),
       message);
@@ -366,6 +368,7 @@ MonotonicTime Leader::poll() {
   }
   events_.poll();
   digests_.poll();
+  unchanged_slots_.poll();
   const MonotonicTime read_at = reads_.poll();
   const MonotonicTime seal_at = context_.log.poll();
   context_.read_batches.flush_batches();

@@ -26,6 +26,7 @@
 #include "shard/stream_service.h"
 #include "shard/table_service.h"
 #include "shard/transaction_service.h"
+#include "shard/unchanged_slot_service.h"
 #include "site/failover_buffer.h"
 
 namespace firmdb::shard {
@@ -179,6 +180,7 @@ class Leader final : public state::StateObserver {
   ClientLink link_;
   EventService events_{context_};
   DigestService digests_{context_};
+  UnchangedSlotService unchanged_slots_{context_};
 
   participant::IntentIndex intents_{context_.state.rows, context_.state.votes,
                                     context_.memory_limit};

@@ -9,6 +9,7 @@
 #include "program/stored_rows.h"
 #include "sched/run_queue.h"
 #include "site/step_tracker.h"
+#include "state/commit_ledger.h"
 #include "state/arming_store.h"
 #include "state/incarnations.h"
 #include "state/records.h"
@@ -425,13 +426,24 @@ struct ArmingReply {
   bool has_same_state = false;
 };
 
+/// The sender's ledger entries of commits that have changed no row there.
+struct UnchangedSlots {
+  state::LedgerRange range;
+  /// At or above their timestamps.
+  Timestamp clock{};
+};
+
+struct UnchangedSlotsLogged {
+  state::LedgerPosition end;
+};
+
 using Message =
     std::variant<Heartbeat, ReadBatch<Read>, ReadBatch<ReadReply>, AwaitReading, Prepare, YesVote,
                  Rejection, ReadBatch<Validate>, ReadBatch<Validated>, Resolve, Resolved, Inquire,
                  Unlock, BallotMessage, Recover, Handoff, HandoffLogged, CatalogRequest,
                  state::CatalogChunk, Relayed, ArmingRequest, state::ArmingPage, HandoffRelease,
                  ArmingReply, state::Watermark, Returned, LockTimestamp, TimestampLocked,
-                 LockedPrepare>;
+                 LockedPrepare, UnchangedSlots, UnchangedSlotsLogged>;
 
 struct Envelope {
   Channel channel = Channel::kSite;

@@ -63,6 +63,15 @@ void complete_commits(ApplyContext& context, const HomeBlock& block, SlotMask sl
   }
 }
 
+/// True if this shard is known to be the home and the only participant of `slot`.
+bool is_local_slot(ShardState& state, const AttemptId& slot) {
+  const HomeBlock* const home = state.home_blocks.find(slot.block);
+  return home != nullptr &&
+         std::ranges::all_of(home->block.participants, [&](const ShardSlots& participant) {
+           return participant.shard == state.shard || (participant.slots & to_mask(slot.slot)) == 0;
+         });
+}
+
 /// Calls `update(DeciderState&)` for the slots that are not chosen, and then completes them or
 /// calls `notify`. `commit_record` is nullptr for a step of recovery.
 template <typename Updater, typename Notifier>
@@ -121,6 +130,11 @@ void apply_record(ApplyContext& context, const ResolveRecord& record) {
 void apply_record(ApplyContext& context, const ApplyRecord& record) {
   context.observer.on_writes_applied(context.state.votes.apply_writes(
       record, [&](std::size_t index) { return context.observer.find_written_row(index); }));
+  for (const auto& [slot, timestamp] : context.state.votes.get_unchanged_slots()) {
+    if (!is_local_slot(context.state, slot)) {
+      context.state.ledger.add_unchanged_slot(context.state.shard, slot, timestamp);
+    }
+  }
   for (const program::Key& key : context.state.rows.sensors.take_retired_keys()) {
     context.observer.on_sensor_retired(key);
   }
@@ -141,7 +155,7 @@ void apply_record(ApplyContext& context, const WatermarkRecord& record) {
 
 void apply_record(ApplyContext& context, const BlockRecord& record) {
   HomeBlock& block = context.state.home_blocks.insert(record.header.id);
-  block.block = {record.header, record.participants, Bytes(record.slots)};
+  block.block = {record.header, record.participants, Bytes(record.slots), Bytes(record.guard_only_slots)};
   block.offsets.reserve(kTypicalSlotCount);
   for (ByteReader reader(record.slots); !reader.is_at_end();) {
     block.offsets.push_back(record.slots.size() - reader.get_remaining().size());

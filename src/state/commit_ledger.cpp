@@ -21,32 +21,39 @@ void CommitLedger::add_vote(const VoteRecord& vote, ByteView participants) {
     skip_slot_header(reader);
     reader.read_sized();
   }
-  append_entry(vote.header.id.home, {vote.header.id, vote.yes_slots, std::nullopt, false,
+  append_entry(vote.header.id.home, {vote.header.id, vote.yes_slots, std::nullopt, LedgerEntryKind::kVoteOrCommit,
                                      participants, transactions_.get_view()});
 }
 
-void CommitLedger::add_outcome(const BlockSlots& slots, Timestamp timestamp, bool is_discarded) {
-  append_entry(slots.block.home, {slots.block, slots.slots, timestamp, is_discarded});
+void CommitLedger::add_outcome(const BlockSlots& slots, Timestamp timestamp, LedgerEntryKind kind) {
+  append_entry(slots.block.home, {slots.block, slots.slots, timestamp, kind});
 }
 
 void CommitLedger::add_home_commit(const HomeBlock& block, SlotMask slots, Timestamp timestamp) {
   const BlockId& id = block.block.header.id;
-  participants_.clear();
+  SlotMask listed_slots = 0;
   for (const auto& [shard, written_slots] : block.block.participants) {
     if (shard == id.home || (written_slots & slots) == 0) {
       continue;
     }
-    if (participants_.empty()) {
-      encode_to(participants_, block.block.participants);
+    if (listed_slots == 0) {
+      block.block.encode_participants(participants_);
     }
-    transactions_.clear();
-    for (const Slot slot : SlotRange(written_slots & slots)) {
-      ByteReader reader(ByteView(block.block.slots).substr(block.offsets[slot]));
-      transactions_.write_raw(read_encoded_id(reader));
+    // The participants of a block often have the same slots.
+    if (std::exchange(listed_slots, written_slots & slots) != (written_slots & slots)) {
+      transactions_.clear();
+      for (const Slot slot : SlotRange(listed_slots)) {
+        ByteReader reader(ByteView(block.block.slots).substr(block.offsets[slot]));
+        transactions_.write_raw(read_encoded_id(reader));
+      }
     }
-    append_entry(shard, {id, written_slots & slots, timestamp, false, participants_.get_view(),
+    append_entry(shard, {id, listed_slots, timestamp, LedgerEntryKind::kVoteOrCommit, participants_.get_view(),
                          transactions_.get_view()});
   }
+}
+
+void CommitLedger::add_unchanged_slot(ShardId peer, const AttemptId& slot, Timestamp timestamp) {
+  append_entry(peer, {slot.block, to_mask(slot.slot), timestamp, LedgerEntryKind::kUnchanged});
 }
 
 void CommitLedger::append_entry(ShardId peer, const LedgerEntry& entry) {
@@ -58,7 +65,7 @@ void CommitLedger::append_entry(ShardId peer, const LedgerEntry& entry) {
   LedgerChunk& chunk = ledger.open_chunk;
   encode_to(ledger.open_entries, entry);
   chunk.max_timestamp = std::max(chunk.max_timestamp, entry.timestamp.value_or(Timestamp{}));
-  if (entry.block.home == peer) {
+  if (entry.block.home == peer && entry.kind != LedgerEntryKind::kUnchanged) {
     chunk.first_block =
         chunk.last_block.sequence == 0 ? entry.block : std::min(chunk.first_block, entry.block);
     chunk.last_block = std::max(chunk.last_block, entry.block);
@@ -130,6 +137,17 @@ LedgerPage CommitLedger::read_page(ShardId peer, std::uint64_t first_index) cons
   }
   page.entries += peers_[peer].open_entries.get_view();
   return page;
+}
+
+LedgerRange CommitLedger::read_chunk(ShardId peer, LedgerPosition start) const {
+  const PeerLedger& ledger = peers_[peer];
+  const auto full =
+      std::ranges::lower_bound(ledger.full_chunks, start.chunk_index, {}, &LedgerChunk::index);
+  const bool is_open = full == ledger.full_chunks.end();
+  const std::uint64_t index = is_open ? ledger.open_chunk.index : (*full)->index;
+  const ByteView entries = is_open ? ledger.open_entries.get_view() : ByteView((*full)->entries);
+  return {Bytes(entries.substr(index == start.chunk_index ? start.offset : 0)),
+          is_open ? get_end(peer) : LedgerPosition{index + 1}};
 }
 
 CommitLedger::Chunks CommitLedger::share_chunks(ShardId peer) const {

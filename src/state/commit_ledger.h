@@ -10,6 +10,14 @@
 
 namespace firmdb::state {
 
+enum class LedgerEntryKind : std::uint8_t {
+  kVoteOrCommit,
+  kDiscard,
+  /// The commit has changed no row at the peer. A shard is the peer of its own such entries.
+  kUnchanged,
+  kMaxValue = kUnchanged,
+};
+
 /// A commit at its home has all fields. At another participant, the vote has no timestamp, and the
 /// outcome lacks the last two.
 struct LedgerEntry {
@@ -17,8 +25,8 @@ struct LedgerEntry {
   SlotMask slots = 0;
   /// Of the commit, or of the DiscardRecord.
   std::optional<Timestamp> timestamp;
-  bool is_discarded = false;
-  /// The encoded BlockRecord::participants.
+  LedgerEntryKind kind = LedgerEntryKind::kVoteOrCommit;
+  /// See BlockRecord::encode_participants().
   ByteView participants;
   /// An encoded TransactionId for each of `slots`.
   ByteView transactions;
@@ -33,6 +41,20 @@ struct LedgerChunk {
   BlockId first_block;
   BlockId last_block;
   Bytes entries;
+};
+
+/// Among the entries of one peer. It is the same at every replica.
+struct LedgerPosition {
+  std::uint64_t chunk_index = 0;
+  std::uint64_t offset = 0;
+
+  bool operator==(const LedgerPosition&) const = default;
+};
+
+struct LedgerRange {
+  /// Concatenated LedgerEntry values.
+  Bytes entries;
+  LedgerPosition end;
 };
 
 struct LedgerPage {
@@ -61,11 +83,24 @@ class CommitLedger {
 
   /// These two are for the blocks of other homes.
   void add_vote(const VoteRecord& vote, ByteView participants);
-  void add_outcome(const BlockSlots& slots, Timestamp timestamp, bool is_discarded = false);
+  void add_outcome(const BlockSlots& slots, Timestamp timestamp, LedgerEntryKind kind = LedgerEntryKind::kVoteOrCommit);
   void add_home_commit(const HomeBlock& block, SlotMask slots, Timestamp timestamp);
+  void add_unchanged_slot(ShardId peer, const AttemptId& slot, Timestamp timestamp);
 
   [[nodiscard]] std::vector<ShardId> list_peers() const { return peers_.list_shards(); }
   [[nodiscard]] LedgerPage read_page(ShardId peer, std::uint64_t first_index) const;
+  [[nodiscard]] LedgerPosition get_end(ShardId peer) const {
+    return peers_.contains(peer)
+               ? LedgerPosition{peers_[peer].open_chunk.index, peers_[peer].open_entries.size()}
+               : LedgerPosition();
+  }
+  /// The start of the last full chunk, or of the first chunk if none has been filled.
+  [[nodiscard]] LedgerPosition find_recent_start(ShardId peer) const {
+    return {std::max<std::uint64_t>(get_end(peer).chunk_index, 1) - 1};
+  }
+  /// Returns the rest of the chunk of `start`, or the next chunk if that is evicted. Requires an
+  /// entry at or after `start`.
+  [[nodiscard]] LedgerRange read_chunk(ShardId peer, LedgerPosition start) const;
 
   /// The ledger lacks the commits up to `timestamp`.
   void set_start(Timestamp timestamp) { coverage_.start = timestamp; }

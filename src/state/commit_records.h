@@ -69,6 +69,17 @@ struct BasicBlock {
   absl::InlinedVector<ShardSlots, 8> participants;
   /// An encoded HomeSlot for each slot, from slot 0.
   Text slots;
+  /// Concatenated ShardSlots values: the slots that have only guards at a participant.
+  Text guard_only_slots;
+
+  /// Replaces the contents of `writer` by `participants` and the bytes of `guard_only_slots`.
+  ByteView encode_participants(ByteWriter& writer) const {
+    encode_temporary(participants, writer);
+    if (!guard_only_slots.empty()) [[unlikely]] {
+      writer.write_raw(guard_only_slots);
+    }
+    return writer.get_view();
+  }
 };
 using BlockRecord = BasicBlock<ByteView>;
 

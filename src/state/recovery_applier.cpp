@@ -74,12 +74,25 @@ void apply_record(ApplyContext& context, const AdmissionRecord& /*record*/) {
 }
 
 void apply_record(ApplyContext& context, const DiscardRecord& record) {
-  context.state.ledger.add_outcome(record.slots, context.state.clock.ceiling, true);
+  context.state.ledger.add_outcome(record.slots, context.state.clock.ceiling, LedgerEntryKind::kDiscard);
 }
 
 void apply_record(ApplyContext& context, const SharedVoteRecord& record) {
   context.state.ledger.add_vote(record.vote, record.participants);
   apply_record(context, record.vote);
+}
+
+void apply_record(ApplyContext& context, const UnchangedSlotsRecord& record) {
+  for (ByteReader reader(record.entries); !reader.is_at_end();) {
+    LedgerEntry entry;
+    decode_from(reader, entry);
+    // The leader does not check these bytes.
+    if (reader.has_failed() || entry.slots == 0 || !entry.timestamp) {
+      return;
+    }
+    context.state.ledger.add_unchanged_slot(
+        record.shard, {entry.block, get_first_slot(entry.slots)}, *entry.timestamp);
+  }
 }
 
 void apply_record(ApplyContext& context, const BufferedRecords& record) {

@@ -90,8 +90,15 @@ struct DiscardRecord {
 /// A vote on another shard's block, which also enters the CommitLedger.
 struct SharedVoteRecord {
   VoteRecord vote;
-  /// The encoded BlockRecord::participants.
+  /// See BlockRecord::encode_participants().
   ByteView participants;
+};
+
+/// Copies the ledger entries of commits that have changed no row at `shard`.
+struct UnchangedSlotsRecord {
+  ShardId shard{};
+  /// Concatenated LedgerEntry values.
+  ByteView entries;
 };
 
 /// Records from the messages that a follower has accepted. It may not have applied a fence of their
@@ -105,7 +112,7 @@ struct BufferedRecords {
 using RecoveryRecords =
     TaggedVariant<Tagged<117, ShardFenceRecord>, Tagged<118, AdoptionRecord>,
                   Tagged<119, LoadRecord>, Tagged<120, AdmissionRecord>, Tagged<121, DiscardRecord>,
-                  Tagged<122, SharedVoteRecord>, Tagged<123, BufferedRecords>>;
+                  Tagged<122, SharedVoteRecord>, Tagged<123, BufferedRecords>, Tagged<124, UnchangedSlotsRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const ShardFenceRecord& record);
@@ -115,5 +122,6 @@ void apply_record(ApplyContext& context, const AdmissionRecord& record);
 void apply_record(ApplyContext& context, const DiscardRecord& record);
 void apply_record(ApplyContext& context, const SharedVoteRecord& record);
 void apply_record(ApplyContext& context, const BufferedRecords& record);
+void apply_record(ApplyContext& context, const UnchangedSlotsRecord& record);
 
 }  // namespace firmdb::state

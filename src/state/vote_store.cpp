@@ -126,6 +126,7 @@ void VoteStore::apply_resolution(const ResolveRecord& record) {
 
 std::size_t VoteStore::apply_writes(const ApplyRecord& record,
                                     absl::FunctionRef<RowEntry*(std::size_t)> find_row) {
+  unchanged_slots_.clear();
   std::size_t write_count = 0;
   AttemptId vote_id;
   std::uint32_t block_hash = 0;
@@ -203,6 +204,8 @@ void VoteStore::apply_batch(std::span<PendingWrite> writes) {
     write.logged->is_done = true;
     if (write.operation.kind && !rows_.is_table_dropped(write.operation.key)) {
       apply_write(write);
+    } else {
+      record_no_effect(write);
     }
     if (--write.vote->open_count == 0) {
       finished_blocks_.push_back(write.block);
@@ -242,6 +245,8 @@ void VoteStore::apply_write(const PendingWrite& write) {
       // Like a sample, it is no change of the stream. The version tells the leader of the delete.
       rows_.sensors.retire_sensor(write.operation.key, timestamp);
       rows_.add_version(row, {.timestamp = timestamp});
+    } else {
+      record_no_effect(write);
     }
     return;
   }
@@ -253,6 +258,28 @@ void VoteStore::apply_write(const PendingWrite& write) {
   }
   append_change(write, new_row.empty(), new_row.empty() ? old_row : new_row);
   rows_.add_version(row, {.timestamp = timestamp, .row = new_row});
+}
+
+// A slot's operations are adjacent and usually apply in order, so only the last one scans them all.
+void VoteStore::record_no_effect(const PendingWrite& write) {
+  LoggedOperation& applied = *write.logged;
+  applied.no_effect = write.operation.kind ? NoEffect::kMissingRow : NoEffect::kGuard;
+  bool has_write = false;
+  const auto has_no_effect = [&](auto operation, auto end) {
+    for (; operation != end && operation->slot == applied.slot; ++operation) {
+      if (operation->no_effect == NoEffect::kNone) {
+        return false;
+      }
+      has_write = has_write || operation->no_effect == NoEffect::kMissingRow;
+    }
+    return true;
+  };
+  std::vector<LoggedOperation>& operations = write.vote->operations;
+  const auto position = operations.begin() + static_cast<std::ptrdiff_t>(write.operation_index);
+  if (has_no_effect(position, operations.end()) &&
+      has_no_effect(std::make_reverse_iterator(position), operations.rend()) && has_write) {
+    unchanged_slots_.push_back({{write.vote->vote.header.id, applied.slot}, applied.commit_timestamp});
+  }
 }
 
 // Writes a protocol::ChangeRecord. The SlotHeader has its transaction and deadline encoded already.

@@ -11,6 +11,9 @@
 
 namespace firmdb::state {
 
+/// Why an applied operation has changed no row.
+enum class NoEffect : std::uint8_t { kNone, kGuard, kMissingRow, kMaxValue = kMissingRow };
+
 /// The field order of these structs is part of the snapshot format.
 struct LoggedOperation {
   /// The offsets in LoggedVote::work of the slot's SlotHeader and of the RowOperation.
@@ -21,6 +24,7 @@ struct LoggedOperation {
   Slot slot = 0;
   /// It is applied, its slot is aborted, or its slot has no yes vote.
   bool is_done = false;
+  NoEffect no_effect = NoEffect::kNone;
 };
 
 struct LoggedVote {
@@ -36,6 +40,12 @@ struct VotedBlock {
   SlotMask resolved = 0;
   /// With disjoint yes votes. One is removed when its last operation is done.
   absl::InlinedVector<LoggedVote, 1> votes;
+};
+
+/// A committed slot that has writes at this shard, all of which have matched no row.
+struct UnchangedSlot {
+  AttemptId id;
+  Timestamp commit_timestamp{};
 };
 
 /// Appends one write to the `writes` of an ApplyRecord. `previous` is the vote of the one before.
@@ -60,6 +70,10 @@ class VoteStore {
   /// has it, and otherwise nullptr.
   std::size_t apply_writes(const ApplyRecord& record,
                            absl::FunctionRef<RowEntry*(std::size_t)> find_row);
+  /// Those whose last operation the latest apply_writes() has applied.
+  [[nodiscard]] std::span<const UnchangedSlot> get_unchanged_slots() const {
+    return unchanged_slots_;
+  }
   /// Ends a log entry: stores `time` as `expires_at` of the hold-offs that it wrote.
   void stamp_hold_offs(WallTime time);
 
@@ -88,6 +102,7 @@ class VoteStore {
   void find_batch_votes();
   void apply_batch(std::span<PendingWrite> writes);
   void apply_write(const PendingWrite& write);
+  void record_no_effect(const PendingWrite& write);
   void append_change(const PendingWrite& write, bool is_delete, ByteView row);
 
   RowStore& rows_;
@@ -97,6 +112,7 @@ class VoteStore {
   std::vector<VotedBlock*> finished_blocks_;
   /// Empty between log entries.
   std::vector<RowEntry*> unstamped_hold_offs_;
+  std::vector<UnchangedSlot> unchanged_slots_;
   std::vector<PendingWrite> batch_;
   std::vector<BatchVote> batch_votes_;
   ByteWriter scratch_;

@@ -126,11 +126,11 @@ MonotonicTime Decider::find_batch_end(const OpenBlock& block, Slot slot, Duratio
 void Decider::seal_block(OpenBlock& block) {
   std::erase(unsealed_blocks_, &block);
   block.is_sealed = true;
-  state::BlockRecord record{block.header, {}, block.home_slots};
+  state::BlockRecord record{block.header, {}, block.home_slots, block.guard_only_slots};
   for (const Participant& participant : block.participants) {
     record.participants.push_back({participant.shard, participant.prepare.slots});
   }
-  const ByteView participants = encode_temporary(record.participants, scratch_);
+  const ByteView participants = record.encode_participants(scratch_);
   for (Participant& participant : block.participants) {
     if (participant.shard != port_.get_shard()) {
       participant.prepare.participants = participants;

@@ -21,11 +21,7 @@ constexpr std::size_t kMaxInlineSteps = 65'536;
 constexpr std::size_t kMaxPredictingBacklog = 64;
 
 bool has_write(const program::WriteSet& writes) {
-  return std::ranges::any_of(writes.parts, [&](const program::WriteSet::Part& part) {
-    return std::ranges::any_of(
-        decode_bytes<program::SiteWork>(writes.get_work(part))->rows,
-        [](const program::RowOperation& row) { return row.kind.has_value(); });
-  });
+  return !std::ranges::all_of(writes.parts, &program::WriteSet::Part::is_guard_only);
 }
 
 bool is_reading_key(const Transaction& transaction, ByteView key) {

@@ -73,6 +73,9 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
     site::Prepare& prepare = participant->prepare;
     participant->unvoted_slots |= mask;
     prepare.slots |= mask;
+    if (part.is_guard_only) [[unlikely]] {
+      guard_only_slots += encode_bytes(state::ShardSlots{part.shard, mask});
+    }
     prepare.predicted_slots |= plan.is_predicted ? mask : 0;
     prepare.deadline = std::min(prepare.deadline, slot_header.deadline);
     if (plan.remote_children.empty()) {

@@ -141,6 +141,8 @@ struct OpenBlock {
   SlotMask reported_as_unknown = 0;
   /// Aborted without a proposal, so no participant needs to acknowledge that.
   SlotMask dropped = 0;
+  /// As in state::BlockRecord. Only until it is sealed.
+  Bytes guard_only_slots;
   std::vector<SlotState> slots;
   std::vector<Participant> participants;
   /// Their shards, in one cache line for find_participant().

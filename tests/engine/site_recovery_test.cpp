@@ -123,6 +123,66 @@ TEST_F(SiteRecoveryTest, BackupLosesExactlyTheReportedCommits) {
   EXPECT_EQ(get_load(0, 1), kInitialLoad - 2);
 }
 
+/// The parameter is the home of the transactions. Site 3 is lost, and no site has a feeder 99.
+class UnwrittenSiteTest : public SiteRecoveryTest, public testing::WithParamInterface<SiteId> {
+ public:
+  UnwrittenSiteTest() {
+    define(R"(
+      CREATE PROCEDURE shed_if_loaded(p_guarded integer, p_written integer) LANGUAGE plpgsql AS $$
+      DECLARE guarded_load bigint;
+      BEGIN
+        SELECT load_kw INTO guarded_load FROM feeder WHERE site = p_guarded AND id = 0;
+        IF guarded_load < 0 THEN RAISE EXCEPTION 'negative load'; END IF;
+        UPDATE feeder SET load_kw = load_kw - 1 WHERE site = p_written AND id = 1;
+      END $$;
+      CREATE PROCEDURE update_three(p_kept integer, p_first integer, p_second integer)
+      LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 1 AND id = p_kept;
+        UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 3 AND id = p_first;
+        UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 3 AND id = p_second;
+      END $$)");
+    run_for(100ms);
+    backup = take_backup(*clients[1], {3});
+  }
+
+  SourceFactory backup;
+};
+
+TEST_P(UnwrittenSiteTest, GuardIsNoWrite) {
+  commit_sql(GetParam(), "CALL shed_if_loaded(3, 1)");
+  const Submission lost = commit_sql(GetParam(), "CALL shed_if_loaded(1, 3)");
+  destroy_site(3);
+  EXPECT_THAT(recover_sites({3}, backup).commits, ElementsAre(is_lost_commit(lost, {3}, {})));
+}
+
+TEST_P(UnwrittenSiteTest, UpdateOfAMissingRowIsNoWrite) {
+  commit_sql(GetParam(), "CALL update_three(0, 98, 99)");
+  const Submission lost = commit_sql(GetParam(), "CALL update_three(99, 0, 99)");
+  const Submission half_lost = commit_sql(GetParam(), "CALL update_three(0, -1, 0)");
+  destroy_site(3);
+  EXPECT_THAT(recover_sites({3}, backup).commits,
+              ElementsAre(is_lost_commit(lost, {3}, {}), is_lost_commit(half_lost, {3}, {1})));
+}
+
+TEST_P(UnwrittenSiteTest, NextLeaderCopiesTheUnchangedSlots) {
+  submit_sql(GetParam(), "CALL update_three(0, 98, 99)");
+  run_until_sent<site::UnchangedSlots>(3);
+  faults.isolate_node(get_leader(3), Direction::kBoth, false, 2s);
+  faults.kill_nodes({&get_leader(3)}, 300ms);
+  run_for(1s);
+  // These entries fill more than one chunk of the ledger.
+  for (int index = 0; index < 1000; ++index) {
+    submit_sql(GetParam(), "CALL update_three(0, 98, 99)");
+    run_for(1ms);
+  }
+  run_for(1s);
+  ASSERT_EQ(get_load(1, 0), kInitialLoad - 1001);
+  destroy_site(3);
+  EXPECT_THAT(recover_sites({3}, backup).commits, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Homes, UnwrittenSiteTest, testing::Values(0, 1, 3));
+
 TEST_F(SiteRecoveryTest, EmptySiteDoesNotDenyACommitOfItsPredecessor) {
   const Submission submission = commit_sql(0, "CALL shed_pair(0, 1)");
   destroy_site(0);
