@@ -25,7 +25,8 @@ class CommitIndex {
  public:
   using Map = absl::btree_map<state::AttemptId, SlotHistory>;
 
-  /// `page` is what the ledger of `owner` has of `peer`. Throws std::runtime_error if it is malformed.
+  /// `page` is what the ledger of `owner` has of `peer`. Throws std::runtime_error if it is
+  /// malformed.
   void add_page(ShardId owner, ShardId peer, const state::LedgerPage& page);
   void add_entry(ShardId owner, const state::LedgerEntry& entry);
   void add_unchanged_slot(ShardId shard, const state::AttemptId& slot) {

@@ -61,10 +61,11 @@ void check_successor(ShardId shard, const state::ShardSurvey& survey, const Clus
   }
   if (!survey.is_empty || survey.recovery.disk_incarnation != 0 ||
       survey.disk_incarnation == cluster.incarnations.get_incarnation(shard)) {
-    throw std::runtime_error(
-        fmt::format("site {} is running and has data: if it is to be replaced, start all its nodes "
-                    "on empty directories",
-                    shard));
+    throw std::runtime_error(fmt::format(
+        "site {} is running and has data (catalog version {}): if it is to be replaced, "
+        "start all its nodes on empty directories, which loses the definitions and rows that only "
+        "they have",
+        shard, survey.catalog.version));
   }
 }
 

@@ -130,7 +130,8 @@ LossReport Settlement::make_report(std::optional<Timestamp> recovered_at) {
     for (const auto& [block, slots, timestamp] : std::get<state::SettleStep>(step).outcomes) {
       if (block.home != shard) {
         ledgers_.add_entry(shard, {block, slots, timestamp.value_or(surveys_.at(shard).clock),
-                                   timestamp ? state::LedgerEntryKind::kVoteOrCommit : state::LedgerEntryKind::kDiscard});
+                                   timestamp ? state::LedgerEntryKind::kVoteOrCommit
+                                             : state::LedgerEntryKind::kDiscard});
       }
     }
   }

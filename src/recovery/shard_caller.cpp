@@ -69,8 +69,7 @@ CommitIndex ShardCaller::read_ledgers(std::span<const ShardId> owners,
       const ShardId peer = std::get<state::LedgerStep>(step).peer;
       index.add_page(owner, peer, *page);
       if (const std::optional<std::uint64_t> next_index = page++->next_index) {
-        steps.emplace_back(owner,
-                           state::LedgerStep{peer, *next_index});
+        steps.emplace_back(owner, state::LedgerStep{peer, *next_index});
       }
     }
   }

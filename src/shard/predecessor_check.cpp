@@ -7,6 +7,16 @@
 
 namespace firmdb::shard {
 
+absl::btree_set<SiteId> list_agreeing_sites(const state::ShardState& state) {
+  absl::btree_set<SiteId> sites{get_site(state.shard)};
+  for (const ShardId shard : state.incarnations.by_shard.list_shards()) {
+    if (state.incarnations.get_incarnation(shard) != 0) {
+      sites.insert(get_site(shard));
+    }
+  }
+  return sites;
+}
+
 std::optional<Error> PredecessorCheck::find_refusal(const state::ShardState& state,
                                                     std::size_t site_count) {
   if (named_incarnations_.empty()) [[likely]] {
@@ -21,12 +31,7 @@ std::optional<Error> PredecessorCheck::find_refusal(const state::ShardState& sta
   for (const auto& [sender, incarnation] : named_incarnations_) {
     conflicting_sites.insert(get_site(sender));
   }
-  absl::btree_set<SiteId> agreeing_sites{get_site(state.shard)};
-  for (const ShardId shard : table.by_shard.list_shards()) {
-    if (table.get_incarnation(shard) != 0) {
-      agreeing_sites.insert(get_site(shard));
-    }
-  }
+  const absl::btree_set<SiteId> agreeing_sites = list_agreeing_sites(state);
   // The conflicting sites may instead remain from an erased cluster. They must not stop a majority
   // of the sites, nor a site with definitions that knows at least as many other sites.
   const std::size_t min_conflict_count =

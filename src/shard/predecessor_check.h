@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <firmdb/outcome.h>
 
 #include <optional>
@@ -9,6 +10,9 @@
 #include "state/shard_state.h"
 
 namespace firmdb::shard {
+
+/// This site, and those whose messages it has accepted, which therefore know no predecessor of it.
+absl::btree_set<SiteId> list_agreeing_sites(const state::ShardState& state);
 
 class PredecessorCheck {
  public:

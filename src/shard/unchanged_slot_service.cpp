@@ -45,7 +45,8 @@ void UnchangedSlotService::handle_entries(ShardId sender, const site::UnchangedS
   context_.log.append_record(state::UnchangedSlotsRecord{sender, message.range.entries});
   context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
                          [this, sender, end = message.range.end] {
-                           context_.router.send_message(sender, site::UnchangedSlotsLogged{end}, kSendOptions);
+                           context_.router.send_message(sender, site::UnchangedSlotsLogged{end},
+                                                        kSendOptions);
                          });
 }
 

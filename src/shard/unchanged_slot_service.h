@@ -1,6 +1,7 @@
 // Copies this shard's ledger entries of commits that changed no row here to two other sites, and
-// logs the copies of other shards. An UPDATE or DELETE can match no row, which only its shard learns,
-// and only when it applies. The copies keep such a commit out of the report if that shard is lost.
+// logs the copies of other shards. An UPDATE or DELETE can match no row, which only its shard
+// learns, and only when it applies. The copies keep such a commit out of the report if that shard
+// is lost.
 #pragma once
 
 #include "site/leader_context.h"
@@ -10,7 +11,8 @@ namespace firmdb::shard {
 class UnchangedSlotService {
  public:
   explicit UnchangedSlotService(site::LeaderContext& context)
-      : context_(context), copied_end_(context.state.ledger.find_recent_start(context.get_shard())) {}
+      : context_(context),
+        copied_end_(context.state.ledger.find_recent_start(context.get_shard())) {}
 
   /// Needs no timer: the leader polls after each applied entry and for each heartbeat.
   void poll() {
@@ -26,7 +28,8 @@ class UnchangedSlotService {
   void send_entries();
 
   site::LeaderContext& context_;
-  /// Another site has logged the entries before this position. A new leader repeats the recent ones.
+  /// Another site has logged the entries before this position. A new leader repeats the recent
+  /// ones.
   state::LedgerPosition copied_end_;
   /// The entries from `copied_end_` on that await an acknowledgement, if any.
   std::optional<site::UnchangedSlots> pending_;

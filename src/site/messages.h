@@ -9,8 +9,8 @@
 #include "program/stored_rows.h"
 #include "sched/run_queue.h"
 #include "site/step_tracker.h"
-#include "state/commit_ledger.h"
 #include "state/arming_store.h"
+#include "state/commit_ledger.h"
 #include "state/incarnations.h"
 #include "state/records.h"
 

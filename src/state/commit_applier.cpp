@@ -155,7 +155,8 @@ void apply_record(ApplyContext& context, const WatermarkRecord& record) {
 
 void apply_record(ApplyContext& context, const BlockRecord& record) {
   HomeBlock& block = context.state.home_blocks.insert(record.header.id);
-  block.block = {record.header, record.participants, Bytes(record.slots), Bytes(record.guard_only_slots)};
+  block.block = {record.header, record.participants, Bytes(record.slots),
+                 Bytes(record.guard_only_slots)};
   block.offsets.reserve(kTypicalSlotCount);
   for (ByteReader reader(record.slots); !reader.is_at_end();) {
     block.offsets.push_back(record.slots.size() - reader.get_remaining().size());

@@ -21,8 +21,9 @@ void CommitLedger::add_vote(const VoteRecord& vote, ByteView participants) {
     skip_slot_header(reader);
     reader.read_sized();
   }
-  append_entry(vote.header.id.home, {vote.header.id, vote.yes_slots, std::nullopt, LedgerEntryKind::kVoteOrCommit,
-                                     participants, transactions_.get_view()});
+  append_entry(vote.header.id.home,
+               {vote.header.id, vote.yes_slots, std::nullopt, LedgerEntryKind::kVoteOrCommit,
+                participants, transactions_.get_view()});
 }
 
 void CommitLedger::add_outcome(const BlockSlots& slots, Timestamp timestamp, LedgerEntryKind kind) {
@@ -47,8 +48,8 @@ void CommitLedger::add_home_commit(const HomeBlock& block, SlotMask slots, Times
         transactions_.write_raw(read_encoded_id(reader));
       }
     }
-    append_entry(shard, {id, listed_slots, timestamp, LedgerEntryKind::kVoteOrCommit, participants_.get_view(),
-                         transactions_.get_view()});
+    append_entry(shard, {id, listed_slots, timestamp, LedgerEntryKind::kVoteOrCommit,
+                         participants_.get_view(), transactions_.get_view()});
   }
 }
 

@@ -83,7 +83,8 @@ class CommitLedger {
 
   /// These two are for the blocks of other homes.
   void add_vote(const VoteRecord& vote, ByteView participants);
-  void add_outcome(const BlockSlots& slots, Timestamp timestamp, LedgerEntryKind kind = LedgerEntryKind::kVoteOrCommit);
+  void add_outcome(const BlockSlots& slots, Timestamp timestamp,
+                   LedgerEntryKind kind = LedgerEntryKind::kVoteOrCommit);
   void add_home_commit(const HomeBlock& block, SlotMask slots, Timestamp timestamp);
   void add_unchanged_slot(ShardId peer, const AttemptId& slot, Timestamp timestamp);
 

@@ -74,7 +74,8 @@ void apply_record(ApplyContext& context, const AdmissionRecord& /*record*/) {
 }
 
 void apply_record(ApplyContext& context, const DiscardRecord& record) {
-  context.state.ledger.add_outcome(record.slots, context.state.clock.ceiling, LedgerEntryKind::kDiscard);
+  context.state.ledger.add_outcome(record.slots, context.state.clock.ceiling,
+                                   LedgerEntryKind::kDiscard);
 }
 
 void apply_record(ApplyContext& context, const SharedVoteRecord& record) {

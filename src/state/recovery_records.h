@@ -112,7 +112,8 @@ struct BufferedRecords {
 using RecoveryRecords =
     TaggedVariant<Tagged<117, ShardFenceRecord>, Tagged<118, AdoptionRecord>,
                   Tagged<119, LoadRecord>, Tagged<120, AdmissionRecord>, Tagged<121, DiscardRecord>,
-                  Tagged<122, SharedVoteRecord>, Tagged<123, BufferedRecords>, Tagged<124, UnchangedSlotsRecord>>;
+                  Tagged<122, SharedVoteRecord>, Tagged<123, BufferedRecords>,
+                  Tagged<124, UnchangedSlotsRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const ShardFenceRecord& record);

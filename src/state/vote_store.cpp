@@ -278,7 +278,8 @@ void VoteStore::record_no_effect(const PendingWrite& write) {
   const auto position = operations.begin() + static_cast<std::ptrdiff_t>(write.operation_index);
   if (has_no_effect(position, operations.end()) &&
       has_no_effect(std::make_reverse_iterator(position), operations.rend()) && has_write) {
-    unchanged_slots_.push_back({{write.vote->vote.header.id, applied.slot}, applied.commit_timestamp});
+    unchanged_slots_.push_back(
+        {{write.vote->vote.header.id, applied.slot}, applied.commit_timestamp});
   }
 }
 

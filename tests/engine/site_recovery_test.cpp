@@ -220,9 +220,26 @@ TEST_F(SiteRecoveryTest, EmptySitesRefuseRequestsUntilTheirRecovery) {
   EXPECT_THAT(submit_marker_table(), testing::VariantWith<DefinitionResult>(testing::_));
 }
 
+TEST_F(SiteRecoveryTest, EmptySiteThatNoSurvivorHasReachedRefusesDefinitions) {
+  faults.isolate_sites({0}, Direction::kBoth, 40s);
+  destroy_site(0);
+  run_for(1s);
+  clients[0] = &connect_client(0, "admin");
+  EXPECT_THAT(submit_marker_table(),
+              testing::VariantWith<Error>(
+                  FieldsAre(Reason::kSiteUnreachable, HasSubstr("need 2 of its 4 sites"), 0)));
+  run_until(faults.get_repair_time() + 2s);
+  recover_sites({0}, kNoSource);
+  EXPECT_THAT(submit_marker_table(), testing::VariantWith<DefinitionResult>(testing::_));
+}
+
 TEST_F(SiteRecoveryTest, SiteThatGotDefinitionsInIsolationDoesNotDenyAnEarlierCommit) {
   const Submission submission = commit_sql(0, "CALL shed_pair(0, 1)");
-  faults.isolate_sites({0}, Direction::kBoth, 3s);
+  // Half of the sites can be a new cluster's.
+  for (const SiteId site : {SiteId{0}, SiteId{3}}) {
+    faults.cut_links(site, {1, 2}, Direction::kBoth, 4s);
+  }
+  destroy_site(3);
   destroy_site(0);
   run_for(1s);
   clients[0] = &connect_client(0, "admin");
@@ -233,6 +250,7 @@ TEST_F(SiteRecoveryTest, SiteThatGotDefinitionsInIsolationDoesNotDenyAnEarlierCo
   EXPECT_EQ(std::get<Outcome>(result).decision.status, Status::kOutcomeUnknown);
   EXPECT_THAT(run_sql(0, "INSERT INTO marker VALUES (0)").error.message,
               HasSubstr("firmdb site recover"));
+  expect_refusal({0, 3}, kNoSource, "loses the definitions and rows");
 }
 
 TEST_F(SiteRecoveryTest, ClusterThatIsErasedSiteBySiteAcceptsDefinitions) {
