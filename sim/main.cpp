@@ -18,7 +18,7 @@ constexpr std::array kVariantNames{
     "standard",     "dense_faults",       "full_blocks", "contended_guards", "protection_schemes",
     "partitions",   "one_fault",          "two_faults",  "retries",          "sensor_retirement",
     "history",      "speculative_guards", "membership",  "upgrade",          "wide_sheds",
-    "live_sensors", "site_recovery",      "signals",     "catalog_moves"};
+    "live_sensors", "site_recovery",      "signals",     "catalog_moves",    "unwritten_sites"};
 
 struct CommandOptions {
   std::string seeds;
@@ -60,8 +60,9 @@ int run_seed_range(const CommandOptions& options) {
     if (options.variant == Variant::kCatalogMoves) {
       return CatalogSimulation(scenario).run();
     }
-    return options.variant == Variant::kSiteRecovery ? RecoverySimulation(scenario).run()
-                                                     : Simulation(scenario).run();
+    return options.variant == Variant::kSiteRecovery || options.variant == Variant::kUnwrittenSites
+               ? RecoverySimulation(scenario).run()
+               : Simulation(scenario).run();
   };
   const auto on_result = [&](std::uint64_t seed, const SimulationResult& result) {
     print_result(options, seed, result);

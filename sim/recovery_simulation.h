@@ -38,7 +38,8 @@ class RecoverySimulation {
   std::vector<ClientProcess*> clients_;
   FaultInjector injector_{cluster_};
   FaultGenerator fault_generator_{cluster_, injector_, scenario_.faults};
-  MarkWorkload workload_{cluster_, clients_, scenario_.transactions.mean_interval / 2};
+  MarkWorkload workload_{cluster_, clients_, scenario_.transactions.mean_interval / 2,
+                         scenario_.has_unwritten_buckets};
   std::shared_ptr<const program::Catalog> tables_;
   std::optional<RecoveryChecker> checker_;
   std::set<SiteId> lost_sites_;

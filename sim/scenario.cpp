@@ -386,7 +386,8 @@ Scenario draw_scenario(std::uint64_t seed, Duration load_duration, Variant varia
   } else if (variant == Variant::kUpgrade) {
     scenario.has_upgrade = true;
     scenario.cluster.next_version_ratio = random.draw_choice({0.0, 0.7, 1.0});
-  } else if (variant == Variant::kSiteRecovery) {
+  } else if (variant == Variant::kSiteRecovery || variant == Variant::kUnwrittenSites) {
+    scenario.has_unwritten_buckets = variant == Variant::kUnwrittenSites;
     use_site_losses(random, scenario);
   } else if (variant == Variant::kCatalogMoves) {
     use_control_site(random, scenario);

@@ -42,6 +42,8 @@ struct Scenario {
   bool has_speculative_rules = false;
   /// Adds an UpgradeOperator.
   bool has_upgrade = false;
+  /// See MarkTransaction::unwritten_bucket.
+  bool has_unwritten_buckets = false;
   /// Adds the operations of sim/model/shed_operations.h.
   bool has_sheds = false;
   /// The same for sim/model/live_sensor_rules.h.
@@ -89,6 +91,8 @@ enum class Variant : std::uint8_t {
   kSignals,
   /// DDL races with moves of the catalog, among the seed's faults. CatalogSimulation runs it.
   kCatalogMoves,
+  /// As kSiteRecovery, with participants that have only a guard or delete a missing row.
+  kUnwrittenSites,
 };
 
 /// Each seed enables a random subset of the operations and fault kinds, because a run with all of

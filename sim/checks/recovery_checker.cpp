@@ -87,6 +87,20 @@ void RecoveryChecker::check_report(const MarkTransaction& transaction,
   }
   const TransactionId id = transaction.id;
   if (const recovery::LostCommit* const entry = find_entry(recovery.report, id)) {
+    // A shard can be lost before it has told another that its DELETE matched no row.
+    const std::optional<Bucket>& unwritten = transaction.unwritten_bucket;
+    if (unwritten && !transaction.is_guarded &&
+        (recovery.lost_sites.contains(unwritten->site) ||
+         entry->timestamp <= recovery.report.coverage_start)) {
+      const ShardId shard = find_shard_(*unwritten);
+      if (!lacking_shards.contains(shard) && !keeping_shards.contains(shard)) {
+        if (absl::c_linear_search(entry->lacking_shards, shard)) {
+          lacking_shards.insert(shard);
+        } else if (absl::c_linear_search(entry->keeping_shards, shard)) {
+          keeping_shards.insert(shard);
+        }
+      }
+    }
     findings_.expect(std::ranges::equal(entry->lacking_shards, lacking_shards) &&
                          std::ranges::equal(entry->keeping_shards, keeping_shards),
                      "recovery.report_is_true", "{} wrote {} and has {}, but the report has {}", id,

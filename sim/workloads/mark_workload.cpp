@@ -40,6 +40,19 @@ BEGIN
                                 extension => '200ms');
   END IF;
 END $$;
+CREATE PROCEDURE add_marks_and_no_write(p_id bigint, p_child_site integer, p_site1 integer,
+  p_bucket1 integer, p_site2 integer, p_bucket2 integer, p_site3 integer, p_bucket3 integer,
+  p_site integer, p_bucket integer, p_is_guarded boolean) LANGUAGE plpgsql AS $$
+DECLARE guarded_count bigint;
+BEGIN
+  IF p_is_guarded THEN
+    SELECT row_count INTO guarded_count FROM total WHERE site = p_site AND bucket = p_bucket;
+    IF guarded_count < 0 THEN RAISE EXCEPTION 'negative row_count'; END IF;
+  ELSE
+    DELETE FROM mark WHERE site = p_site AND bucket = p_bucket AND id = -1 - p_id;
+  END IF;
+  CALL add_marks(p_id, p_child_site, p_site1, p_bucket1, p_site2, p_bucket2, p_site3, p_bucket3);
+END $$;
 )";
 }
 
@@ -71,6 +84,11 @@ void MarkWorkload::schedule_transaction() {
     if (random.draw_boolean(0.2)) {
       transaction.child_site = cluster_.draw_site();
     }
+    if (has_unwritten_buckets_ && random.draw_boolean(0.5)) {
+      transaction.unwritten_bucket = {cluster_.draw_site(),
+                                      random.draw_integer(0, kBucketCount - 1)};
+      transaction.is_guarded = random.draw_boolean(0.5);
+    }
     const SiteId home = cluster_.draw_site();
     const ShardIndex index = cluster_.draw_shard_index(home);
     submit_transaction(make_shard_id(home, index), std::move(transaction),
@@ -87,14 +105,19 @@ std::size_t MarkWorkload::submit_transaction(ShardId home, MarkTransaction trans
     arguments.insert(arguments.end(), {std::int64_t{site}, index});
   }
   arguments.resize(2 + (2 * kMaxBucketCount), std::int64_t{-1});
+  if (const std::optional<Bucket>& bucket = transaction.unwritten_bucket) {
+    arguments.insert(arguments.end(),
+                     {std::int64_t{bucket->site}, bucket->index, transaction.is_guarded});
+  }
   ClientProcess& client = *clients_[get_site(home)];
   const client::TransactionTicket ticket = client.create_ticket(
       {.timeout = timeout,
        .criticality = static_cast<Criticality>(transactions_.size() % (kMaxCriticality + 1)),
        .home_shard = get_shard_index(home)});
   transaction.id = ticket.id;
-  transaction.answer = client.start_request<TransactionResult>(&client::ClientCore::call_procedure,
-                                                               ticket, "add_marks", arguments);
+  transaction.answer = client.start_request<TransactionResult>(
+      &client::ClientCore::call_procedure, ticket,
+      transaction.unwritten_bucket ? "add_marks_and_no_write" : "add_marks", arguments);
   transactions_.push_back(std::move(transaction));
   return transactions_.size() - 1;
 }

@@ -24,6 +24,9 @@ struct MarkTransaction {
   std::vector<Bucket> buckets;
   /// Where its child increments the row of `echo` with the transaction's number.
   std::optional<SiteId> child_site;
+  /// There it has a guard if `is_guarded`, and otherwise deletes a missing row.
+  std::optional<Bucket> unwritten_bucket;
+  bool is_guarded = false;
   Future<TransactionResult> answer;
 };
 
@@ -34,8 +37,12 @@ std::string make_total_insert(SiteId site);
 class MarkWorkload {
  public:
   /// `clients` has one for each site.
-  MarkWorkload(Cluster& cluster, std::vector<ClientProcess*> clients, Duration mean_interval)
-      : cluster_(cluster), clients_(std::move(clients)), mean_interval_(mean_interval) {}
+  MarkWorkload(Cluster& cluster, std::vector<ClientProcess*> clients, Duration mean_interval,
+               bool has_unwritten_buckets)
+      : cluster_(cluster),
+        clients_(std::move(clients)),
+        mean_interval_(mean_interval),
+        has_unwritten_buckets_(has_unwritten_buckets) {}
 
   /// It runs until stop().
   void start();
@@ -54,6 +61,7 @@ class MarkWorkload {
   Cluster& cluster_;
   std::vector<ClientProcess*> clients_;
   Duration mean_interval_;
+  bool has_unwritten_buckets_;
   bool is_running_ = false;
   std::deque<MarkTransaction> transactions_;
 };

@@ -52,4 +52,5 @@ add_test(NAME sim.session_order_after_a_clock_step
 add_test(NAME sim.membership COMMAND firmdb-sim --variant membership --seeds 1..30 --jobs 2)
 add_test(NAME sim.upgrade COMMAND firmdb-sim --variant upgrade --seeds 1..30 --jobs 2)
 add_test(NAME sim.catalog_moves COMMAND firmdb-sim --variant catalog_moves --seeds 1..30 --jobs 2)
+add_test(NAME sim.unwritten_sites COMMAND firmdb-sim --variant unwritten_sites --seeds 1..15 --jobs 2)
 add_test(NAME sim.site_recovery COMMAND firmdb-sim --variant site_recovery --seeds 1..30 --jobs 2)
