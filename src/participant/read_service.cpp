@@ -212,6 +212,14 @@ MonotonicTime ReadService::poll() {
 
 void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
   site::Read& request = pending->request;
+  // Invariant (P3): a client reads the commits that it has seen, also if home has not yet heard of
+  // the forward step of the clock that assigned their timestamps.
+  if (request.client_timestamp && context_.log.observe_client_timestamp(*request.client_timestamp))
+      [[unlikely]] {
+    conflicts_.reject_attempt(request.header.id, site::Cause::kSnapshotBelowClient,
+                              request.header.criticality);
+    return;
+  }
   sent_pages_.remove_sent_items(request, context_.node.now.monotonic);
   if (request.items.empty()) {
     return;

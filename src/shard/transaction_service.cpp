@@ -224,6 +224,7 @@ Handling TransactionService::start_transaction(const Caller& caller, protocol::E
   transaction.lineage.catalog_version = caller.catalog->source.version;
   transaction.client = std::make_unique<txn::ClientRequest>(
       txn::ClientRequest{.peer = caller.peer, .mode = request.mode, .role = &caller.role});
+  transaction.client->min_timestamp = request.min_timestamp;
   transaction.client->is_declared_read_only = request.is_read_only;
   transaction.client->is_read_only =
       request.is_read_only ||

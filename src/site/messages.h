@@ -110,6 +110,8 @@ struct Read {
   /// Set if the attempt is to commit at `snapshot`: see LockTimestamp. That is a future timestamp,
   /// which the site awaits for at most this long, so that the read does not advance its clock.
   std::optional<Duration> commit_lead;
+  /// A timestamp above `snapshot` that the client has seen, and that home could not accept.
+  std::optional<Timestamp> client_timestamp;
 };
 
 struct ReadResult {
@@ -227,7 +229,9 @@ enum class Cause : std::uint8_t {
   kSnapshotBelowFence,
   /// A speculative guard does not hold, or a cell of it may be NULL or missing.
   kMispredicted,
-  kMaxValue = kMispredicted,
+  /// The site may have commits between the snapshot and Read::client_timestamp.
+  kSnapshotBelowClient,
+  kMaxValue = kSnapshotBelowClient,
 };
 
 /// Asks home to end the attempt. It covers a no vote, which is not logged.

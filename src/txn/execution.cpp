@@ -329,6 +329,11 @@ void Execution::run_interpreter(Transaction& transaction) {
   const bool is_first_run = !run.reader;
   if (is_first_run) {
     begin_reader(transaction);
+  } else if (const auto missed = transaction.find_missed_client_timestamp();
+             missed && context_.log.observe_client_timestamp(*missed)) [[unlikely]] {
+    // Another site has confirmed it meanwhile, perhaps by a commit that this attempt waited for.
+    coordinator_.restart_transaction(transaction, {Reason::kConflict}, false);
+    return;
   } else if (run.timestamp_locks && !finish_lock_round(transaction)) [[unlikely]] {
     return;
   }
@@ -556,6 +561,7 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
           *transaction,
           site::MemoryLimit::make_error(get_site(sender), transaction->attempt.header.criticality));
       break;
+    case site::Cause::kSnapshotBelowClient:
     case site::Cause::kSnapshotBelowFence:
     case site::Cause::kPredictionBlocked:
       if (transaction->is_predicted) {

@@ -98,6 +98,7 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
                            transaction.is_predicted};
         run.reads.fill_read(shard, request);
         request.lock_deadline = request.has_locks ? find_lock_deadline(transaction) : std::nullopt;
+        request.client_timestamp = transaction.find_missed_client_timestamp();
         request.needs_sample_rate = run.reads.needs_sample_rate();
         if (run.timestamp_locks) [[unlikely]] {
           request.has_locks = true;

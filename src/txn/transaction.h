@@ -197,6 +197,8 @@ struct ClientRequest {
   std::shared_ptr<Bytes> statement_reply;
   /// Why the request cannot run. It takes effect if an earlier term's attempt aborts.
   std::optional<Error> error;
+  /// See protocol::Execute.
+  Timestamp min_timestamp{};
 
   [[nodiscard]] bool is_interactive() const { return mode >= protocol::ExecuteMode::kStatement; }
 };
@@ -316,6 +318,13 @@ struct Transaction {
   }
   [[nodiscard]] bool is_in_statement() const {
     return client && client->mode == protocol::ExecuteMode::kStatement;
+  }
+  /// Returns the client's latest timestamp if the attempt's snapshot is below it. A block reads
+  /// each site at that site's own clock.
+  [[nodiscard]] std::optional<Timestamp> find_missed_client_timestamp() const {
+    return client && client->min_timestamp > attempt.run->snapshot && !client->is_interactive()
+               ? std::optional(client->min_timestamp)
+               : std::nullopt;
   }
   /// Its attempt is interpreted on a snapshot that lacks its parent's writes.
   [[nodiscard]] bool precedes_parent() const {

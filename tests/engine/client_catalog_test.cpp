@@ -322,6 +322,54 @@ TEST_P(SubscriptionOrderTest, ReadHasTheCommitsThatPrecedeTheSubscription) {
   }
 }
 
+/// Site 3 steps its clock and commits, and client 0 subscribes before site 0 hears of the step. The
+/// parameter is the step in milliseconds.
+class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithParamInterface<int> {
+ public:
+  SteppedSubscriptionTest() {
+    query_rows(0, "SELECT * FROM feeder WHERE site = 3");
+    cluster.get_world().links.add_fault({.matches =
+                                             [](const Host& sender, const Host& receiver) {
+                                               return sender.node && receiver.node &&
+                                                      sender.location == 3 &&
+                                                      receiver.location != 3;
+                                             },
+                                         .loss_ratio = 0,
+                                         .queue_delay = 100ms});
+    run_for(1s);
+    faults.step_clocks(cluster.list_nodes_at(3), GetParam() * 1ms, 20s);
+    run_for(20ms);
+    clients[3] = &connect_client(3, "admin");
+    query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
+    bool is_live = false;
+    StreamHandler<Change> handler;
+    handler.on_live = [&](std::uint64_t /*sequence*/) { is_live = true; };
+    const StreamId stream = clients[0]->create_stream_id();
+    clients[0]->invoke(&client::ClientCore::follow_changes, stream, StreamOptions{.site = 3},
+                       handler);
+    for (int step = 0; step < 1000 && !is_live; ++step) {
+      run_for(100us);
+    }
+    clients[0]->invoke(&client::ClientCore::cancel_stream, stream);
+    EXPECT_TRUE(is_live);
+  }
+};
+
+TEST_P(SteppedSubscriptionTest, QueryHasTheCommitsThatPrecedeTheSubscription) {
+  EXPECT_EQ(query_rows(0, "SELECT * FROM feeder WHERE site = 3").at(0).at(2),
+            Value(std::int64_t{1}));
+}
+
+TEST_P(SteppedSubscriptionTest, LocalQueryDoesNotWaitForTheSteppedSite) {
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 10s);
+  const WallTime started_at = cluster.get_time();
+  EXPECT_THAT(query_rows(0, "SELECT * FROM feeder WHERE site = 0"),
+              testing::Not(testing::IsEmpty()));
+  EXPECT_LT(cluster.get_time() - started_at, 20ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, SteppedSubscriptionTest, testing::Values(300, 1000));
+
 TEST_F(ClientCatalogTest, ScanFailsIfHomeCannotFollowTheClockOfASubscription) {
   cluster.get_world().links.add_fault({.matches = [](const Host& sender, const Host& receiver) {
     return sender.node && receiver.node && (sender.location == 3) != (receiver.location == 3);
