@@ -137,9 +137,9 @@ class UnwrittenSiteTest : public SiteRecoveryTest, public testing::WithParamInte
       END $$;
       CREATE PROCEDURE update_three(p_kept integer, p_first integer, p_second integer)
       LANGUAGE plpgsql AS $$ BEGIN
-        UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 1 AND id = p_kept;
-        UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 3 AND id = p_first;
-        UPDATE feeder SET load_kw = load_kw - 1 WHERE site = 3 AND id = p_second;
+        UPDATE feeder SET load_kw = 1 WHERE site = 1 AND id = p_kept;
+        UPDATE feeder SET load_kw = 1 WHERE site = 3 AND id = p_first;
+        UPDATE feeder SET load_kw = 1 WHERE site = 3 AND id = p_second;
       END $$)");
     run_for(100ms);
     backup = take_backup(*clients[1], {3});
@@ -167,16 +167,27 @@ TEST_P(UnwrittenSiteTest, UpdateOfAMissingRowIsNoWrite) {
 TEST_P(UnwrittenSiteTest, NextLeaderCopiesTheUnchangedSlots) {
   submit_sql(GetParam(), "CALL update_three(0, 98, 99)");
   run_until_sent<site::UnchangedSlots>(3);
-  faults.isolate_node(get_leader(3), Direction::kBoth, false, 2s);
-  faults.kill_nodes({&get_leader(3)}, 300ms);
-  run_for(1s);
-  // These entries fill more than one chunk of the ledger.
-  for (int index = 0; index < 1000; ++index) {
-    submit_sql(GetParam(), "CALL update_three(0, 98, 99)");
-    run_for(1ms);
+  // The copies arrive while their receivers are down.
+  for (SiteId site = 0; site < 3; ++site) {
+    faults.cut_power(cluster.list_replicas(site), 100ms);
   }
-  run_for(1s);
-  ASSERT_EQ(get_load(1, 0), kInitialLoad - 1001);
+  faults.kill_nodes({&get_leader(3)}, 300ms);
+  run_for(3s);
+  ASSERT_EQ(get_load(1, 0), 1);
+  destroy_site(3);
+  EXPECT_THAT(recover_sites({3}, backup).commits, IsEmpty());
+}
+
+TEST_P(UnwrittenSiteTest, SeveralChunksOfUnchangedSlotsAreCopied) {
+  std::vector<Submission> submissions;
+  for (int index = 0; index < 1200; ++index) {
+    submissions.push_back(submit_sql(GetParam(), "CALL update_three(0, 98, 99)"));
+    run_for(200us);
+  }
+  for (const Submission& submission : submissions) {
+    ASSERT_THAT(wait_for_answer(submission), is_committed());
+  }
+  run_for(200ms);
   destroy_site(3);
   EXPECT_THAT(recover_sites({3}, backup).commits, IsEmpty());
 }
