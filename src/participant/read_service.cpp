@@ -94,6 +94,18 @@ std::uint64_t compute_deduplication_key(const AttemptId& attempt,
   return key;
 }
 
+/// True if `validated` can have returned no other row than the `found_count` unchanged ones that
+/// its validation has found. Any freed row is then absent at both timestamps.
+bool has_all_read_rows(const site::ValidatedRead& validated, std::size_t found_count,
+                       bool is_reading_table) {
+  if (validated.row_count == 0U || (validated.range.is_point() && found_count > 0)) {
+    return true;
+  }
+  // At the limit, a later row can replace a freed one. A filter on samples changes both counts.
+  return validated.row_count == found_count && found_count != validated.row_limit &&
+         !is_reading_table;
+}
+
 }  // namespace
 
 site::Barrier make_read_barrier(site::LogWriter& log, const RangeRead& read, std::uint64_t round) {
@@ -647,7 +659,8 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
   bool is_valid = true;
   while (index < request.reads.size() && is_valid && read.cost < read.max_cost) {
     const site::ValidatedRead& validated = request.reads[index];
-    const std::size_t earlier_row_count = read.row_count;
+    const std::size_t first_row_count =
+        read.continuation ? read.continuation->first_row_count : read.row_count;
     read.sample_filter = validated.sample_filter;
     read.earlier_read_at = validated.read_at;
     if (std::holds_alternative<program::UsedColumns>(validated.sample_filter)) {
@@ -659,10 +672,9 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
     // A range without rows takes time too.
     ++read.cost;
     is_valid = !read.failure && read.newest_write <= validated.read_at;
-    // The version of a single key that has a row is newer than the key's deletes.
-    const bool has_point_row = validated.range.is_point() && read.row_count > earlier_row_count;
-    // A freed row that the read did not find is absent both then and at `request.timestamp`.
-    if (is_valid && !read.continuation && !has_point_row && !validated.is_empty) {
+    if (is_valid && !read.continuation &&
+        !has_all_read_rows(validated, read.row_count - first_row_count,
+                           read.sensor_table != nullptr)) {
       is_valid =
           !delete_retention_.may_have_freed_delete(validated.range, validated.read_at, read.cost);
     }

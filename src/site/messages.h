@@ -251,8 +251,8 @@ struct ValidatedRead {
   program::KeyRangeView range;
   std::uint32_t row_limit = 0;
   Timestamp read_at{};
-  /// The read found no row.
-  bool is_empty = false;
+  /// That the read found in `range`; nullopt if it was truncated.
+  std::optional<std::uint32_t> row_count;
   program::SampleFilter sample_filter;
 };
 

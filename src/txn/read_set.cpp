@@ -159,7 +159,7 @@ void ReadSet::complete_entry(Entry& entry, const program::StoredRows& rows, Time
   }
   entry.rows = {bytes, rows.row_count, copy_bytes(rows.next_key)};
   entry.read_at = read_at;
-  entry.is_empty = bytes.empty() && rows.next_key.empty();
+  entry.row_count = rows.row_count;
   byte_count_ += bytes.size() + rows.next_key.size();
   --pending_count_;
 }
@@ -274,8 +274,10 @@ std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
     if (byte_count > kMaxRequestBytes && !request.reads.empty()) {
       return index;
     }
-    request.reads.push_back({range, entry.request.row_limit, *entry.read_at, entry.is_empty,
-                             entry.request.sample_filter});
+    request.reads.push_back(
+        {range, entry.request.row_limit, *entry.read_at,
+         entry.rows.next_key.empty() ? std::optional(entry.row_count) : std::nullopt,
+         entry.request.sample_filter});
   }
   return std::nullopt;
 }

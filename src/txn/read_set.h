@@ -23,8 +23,8 @@ class ReadSet {
     bool is_cancelled = false;
     /// Also cancelled: the entry that reads the same row for update answers its request.
     bool is_replaced = false;
-    /// The completed read found no row.
-    bool is_empty = false;
+    /// Of the completed read, also after `rows` is released.
+    std::uint32_t row_count = 0;
     /// nullopt until the rows arrive.
     std::optional<Timestamp> read_at;
     program::StoredRows rows;

@@ -38,6 +38,22 @@ class FalseAbortTest : public EngineTest {
     }
   }
 
+  void delete_even_commands_and_fail_over() {
+    const auto run_loops = [&](int first, int end, const char* statement) {
+      for (; first < end; first += 1000) {
+        query_rows(3, fmt::format("DO $$ BEGIN FOR i IN {}..{} LOOP {}; END LOOP; END $$", first,
+                                  first + 999, statement));
+      }
+    };
+    // These are more keys than a follower lists one by one. New rows make it free them.
+    run_loops(0, 8000, "INSERT INTO command VALUES (3, 2 * i)");
+    run_loops(0, 8000, "DELETE FROM command WHERE site = 3 AND id = 2 * i");
+    collect_deleted_rows();
+    run_loops(8000, 12'000, "INSERT INTO command VALUES (3, 2 * i)");
+    faults.kill_nodes({&get_leader(3)}, 10s);
+    run_for(1s);
+  }
+
   Submission begin_with_reads(const std::string& first_statement) {
     const Submission block = begin_transaction(0, kLongBlock);
     run_statement(block, first_statement);
@@ -69,20 +85,38 @@ TEST_F(FalseAbortTest, DeletesAroundAMissingKeyDoNotAbortABlockAfterAFailover) {
   for (int id = 1001; id < 16'000; id += 2000) {
     run_statement(block, fmt::format("INSERT INTO command VALUES (3, {})", id));
   }
-  const auto run_loops = [&](int first, int end, const char* statement) {
-    for (; first < end; first += 1000) {
-      query_rows(3, fmt::format("DO $$ BEGIN FOR i IN {}..{} LOOP {}; END LOOP; END $$", first,
-                                first + 999, statement));
-    }
-  };
-  // These are more keys than a follower lists one by one. New rows make it free them.
-  run_loops(0, 8000, "INSERT INTO command VALUES (3, 2 * i)");
-  run_loops(0, 8000, "DELETE FROM command WHERE site = 3 AND id = 2 * i");
-  collect_deleted_rows();
-  run_loops(8000, 12'000, "INSERT INTO command VALUES (3, 2 * i)");
-  faults.kill_nodes({&get_leader(3)}, 10s);
-  run_for(1s);
+  delete_even_commands_and_fail_over();
   EXPECT_THAT(commit_transaction(block), is_committed());
+}
+
+TEST_F(FalseAbortTest, DeletesAroundARangeWithRowsDoNotAbortABlockAfterAFailover) {
+  query_rows(3,
+             "DO $$ BEGIN FOR i IN 0..7 LOOP INSERT INTO command VALUES (3, 1001 + 2000 * i); END "
+             "LOOP; END $$");
+  const Submission block = begin_transaction(0, kLongBlock);
+  for (int id = 1001; id < 16'000; id += 2000) {
+    run_statement(
+        block,
+        fmt::format("SELECT * FROM command WHERE site = 3 AND id >= {} AND id < {}", id, id + 1));
+  }
+  run_statement(block, "CALL shed(0, 0, 1)");
+  delete_even_commands_and_fail_over();
+  EXPECT_THAT(commit_transaction(block), is_committed());
+}
+
+TEST_F(FalseAbortTest, FreedDeleteOfOneOfTheReadRowsAbortsABlock) {
+  query_rows(3, "INSERT INTO command VALUES (3, 8), (3, 9)");
+  for (const char* limit : {"", "LIMIT 2"}) {
+    query_rows(3, "INSERT INTO command VALUES (3, 7)");
+    const Submission block = begin_transaction(0, kLongBlock);
+    run_statement(block, fmt::format("SELECT * FROM command WHERE site = 3 ORDER BY id {}", limit));
+    run_statement(block, "CALL shed(0, 0, 1)");
+    faults.kill_nodes({&get_leader(3)}, 1s);
+    run_for(100ms);
+    query_rows(3, "DELETE FROM command WHERE site = 3 AND id = 7");
+    collect_deleted_rows();
+    EXPECT_THAT(commit_transaction(block), is_aborted(Reason::kConflict)) << limit;
+  }
 }
 
 TEST_F(FalseAbortTest, FreedDeleteOfAReadRowAbortsABlockAfterAFailover) {
