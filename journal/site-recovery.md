@@ -12,6 +12,25 @@
 | How is the loss known? | A ledger of each shard's shared commits, appended without decoding | The change streams, which lack the participants and hold seconds of a storm |
 | Can a replica be proven complete? | No: a leader and one follower can commit without it. `--accept-loss` is always required. | Comparing it with the points that other sites have heard, which lag by a heartbeat |
 
+## Participants that changed no row
+
+The report took every participant for a written site. Home knows which have only guards, so the block lists those. But an `UPDATE` or `DELETE` is an intent, and a concurrent insert
+can commit below it, so even the vote does not show whether it matches a row.
+
+| Option for a write that may match no row | Verdict |
+|---|---|
+| The vote says so, and the commit value carries it | Not built: the vote would have to exclude concurrent inserts and deletes of the row, on the path of every trip. |
+| Reject the vote, and run again with exact reads | Not built: two more round trips for a trip that names one missing breaker. |
+| Note it when the write applies, and copy the note to two other sites | Chosen. Commits that change rows send and log nothing more. The shard's own ledger is the send queue, so it is bounded, and a new leader repeats its last two chunks. |
+
+No design without a wait can cover a site that is lost between the commit and its copy. The report then lists the commit, which is the safe side. `--variant unwritten_sites` allows only that deviation.
+
+## Definitions at an empty site 0
+
+An empty site 0 that had heard no survivor acknowledged DDL, with a warning that the other sites lacked it. The recovery then refused the nodes until the operator erased them, so the change was lost.
+The first definitions now need half of the sites, counting those whose messages site 0 has accepted. That is the complement of the majority that a recovery needs without `--force-minority`.
+One other site would not do, because two lost sites confirm each other. A majority would be all sites of a cluster of two.
+
 ## Bugs that the checks found
 
 | Found by | Bug | Fix |

@@ -14,3 +14,17 @@
 - **Tests:** `SubscriptionOrderTest`, for a query and a scan, and
   `tests/repro/client_subscribe_then_read_loses_command.py`.
 - **Cost:** A timestamp in `StreamBatch` and in `Scan`.
+
+## After a forward clock step
+
+A home cannot trust a client's timestamp that is over 204 ms ahead, since a wrong one would move every site's clock for good. It ignored that timestamp until a
+heartbeat confirmed it, and a query missed the commit meanwhile (`client_subscription_after_forward_step.py`).
+
+| Option | Verdict |
+|---|---|
+| The request waits for the heartbeat, and is refused at its deadline | Not built. If the stepped site is then cut off, the client could commit nothing, not even a local trip, for as long as the step. |
+| The site that is read raises the read's timestamp | Not built. A program would see rows of two timestamps before the validation. |
+| The `Read` carries the timestamp, and a site that can confirm it restarts the attempt | Chosen. It costs one round trip after a step, a byte for each `Read`, and nothing for local work. |
+
+A third site can have the commit and not yet the client's slightly later timestamp. It restarts the attempt if its own clock is over 200 ms ahead of the snapshot, and within 1 s
+of the client's timestamp. `SteppedSubscriptionTest` covers the three cases.

@@ -13,3 +13,6 @@
 - **Later:** A validation says whether its read found a row, and ignores the freed deletes if not. Such a row was inserted after the read and deleted before the
   validation's timestamp, so the range is empty at both. That covers every `INSERT`
   (`engine.FalseAbortTest.DeletesAroundAMissingKeyDoNotAbortABlockAfterAFailover`; script `history_delete_between_keys_conflict`), and costs a byte for each read.
+- **Later still:** It has the read's row count instead. Every row that a validation finds unchanged was among those read, so an equal count shows that none was freed
+  (`DeletesAroundARangeWithRowsDoNotAbortABlockAfterAFailover`; script `history_delete_around_range_conflict`). That fails for a read that filled its `LIMIT`, where a later row
+  replaces a freed one, and for readings, whose filters omit rows. Those still use the intervals (`history_delete_around_limit_conflict`).

@@ -94,6 +94,20 @@ std::uint64_t compute_deduplication_key(const AttemptId& attempt,
   return key;
 }
 
+/// Invariant (P3): a client reads the commits that it has seen, also if its home has not yet heard
+/// of the forward clock step that raised their timestamps. Requires Read::client_timestamp.
+bool may_miss_client_commits(site::LogWriter& log, const site::Read& request) {
+  constexpr Duration kMinStep = std::chrono::milliseconds(200);
+  constexpr Duration kMaxClientLead = std::chrono::seconds(1);
+  if (log.observe_client_timestamp(*request.client_timestamp)) {
+    return true;
+  }
+  // This site may have a commit of the stepped site, and not yet the heartbeats that followed it.
+  const WallTime clock = log.to_site_time(log.get_clock());
+  return clock > log.to_site_time(request.snapshot) + kMinStep &&
+         clock + kMaxClientLead > log.to_site_time(*request.client_timestamp);
+}
+
 /// True if `validated` can have returned no other row than the `found_count` unchanged ones that
 /// its validation has found. Any freed row is then absent at both timestamps.
 bool has_all_read_rows(const site::ValidatedRead& validated, std::size_t found_count,
@@ -224,10 +238,7 @@ MonotonicTime ReadService::poll() {
 
 void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
   site::Read& request = pending->request;
-  // Invariant (P3): a client reads the commits that it has seen, also if home has not yet heard of
-  // the forward step of the clock that assigned their timestamps.
-  if (request.client_timestamp && context_.log.observe_client_timestamp(*request.client_timestamp))
-      [[unlikely]] {
+  if (request.client_timestamp && may_miss_client_commits(context_.log, request)) [[unlikely]] {
     conflicts_.reject_attempt(request.header.id, site::Cause::kSnapshotBelowClient,
                               request.header.criticality);
     return;

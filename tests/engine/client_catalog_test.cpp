@@ -322,17 +322,17 @@ TEST_P(SubscriptionOrderTest, ReadHasTheCommitsThatPrecedeTheSubscription) {
   }
 }
 
-/// Site 3 steps its clock and commits, and client 0 subscribes before site 0 hears of the step. The
-/// parameter is the step in milliseconds.
+/// The clock of site 3 steps forward by the parameter, in milliseconds. Sites 0 and 1 hear of that
+/// 100 ms later.
 class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithParamInterface<int> {
  public:
   SteppedSubscriptionTest() {
-    query_rows(0, "SELECT * FROM feeder WHERE site = 3");
+    query_rows(0, "SELECT * FROM feeder");
+    query_rows(3, "UPDATE feeder SET load_kw = 2 WHERE site IN (2, 3) AND id = 0");
     cluster.get_world().links.add_fault({.matches =
                                              [](const Host& sender, const Host& receiver) {
                                                return sender.node && receiver.node &&
-                                                      sender.location == 3 &&
-                                                      receiver.location != 3;
+                                                      sender.location >= 2 && receiver.location < 2;
                                              },
                                          .loss_ratio = 0,
                                          .queue_delay = 100ms});
@@ -340,7 +340,9 @@ class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithP
     faults.step_clocks(cluster.list_nodes_at(3), GetParam() * 1ms, 20s);
     run_for(20ms);
     clients[3] = &connect_client(3, "admin");
-    query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
+  }
+
+  void subscribe_to_stepped_site() {
     bool is_live = false;
     StreamHandler<Change> handler;
     handler.on_live = [&](std::uint64_t /*sequence*/) { is_live = true; };
@@ -353,18 +355,34 @@ class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithP
     clients[0]->invoke(&client::ClientCore::cancel_stream, stream);
     EXPECT_TRUE(is_live);
   }
+
+  Value query_load(SiteId site) {
+    return query_rows(0, fmt::format("SELECT load_kw FROM feeder WHERE site = {} AND id = 0", site))
+        .at(0)
+        .at(0);
+  }
 };
 
 TEST_P(SteppedSubscriptionTest, QueryHasTheCommitsThatPrecedeTheSubscription) {
-  EXPECT_EQ(query_rows(0, "SELECT * FROM feeder WHERE site = 3").at(0).at(2),
-            Value(std::int64_t{1}));
+  query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
+  subscribe_to_stepped_site();
+  EXPECT_EQ(query_load(3), Value(std::int64_t{1}));
+}
+
+TEST_P(SteppedSubscriptionTest, QueryHasTheirWritesAtAnotherSite) {
+  query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site IN (2, 3) AND id = 0");
+  run_for(10ms);
+  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 10s);
+  subscribe_to_stepped_site();
+  EXPECT_EQ(query_load(2), Value(std::int64_t{1}));
 }
 
 TEST_P(SteppedSubscriptionTest, LocalQueryDoesNotWaitForTheSteppedSite) {
+  query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
+  subscribe_to_stepped_site();
   faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 10s);
   const WallTime started_at = cluster.get_time();
-  EXPECT_THAT(query_rows(0, "SELECT * FROM feeder WHERE site = 0"),
-              testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(query_load(0), Value(kInitialLoad));
   EXPECT_LT(cluster.get_time() - started_at, 20ms);
 }
 

@@ -11,7 +11,7 @@ Control: the leader does not change.
 import contextlib
 import time
 
-from harness import PromiseBroken, run_case
+from harness import Case, PromiseBroken, run_case
 
 BATCH_ID_COUNT = 2000
 ID_COUNT = 40_000
@@ -26,15 +26,16 @@ END $$;
 """
 
 
-def commit_beside_deletes(case):
+def commit_beside_deletes(case: Case, query_suffix: str = "") -> None:
     cluster = case.start_cluster(site_count=2, settings="[replication]\nmin_election_timeout_ms = 300\n")
     client, remote_client = cluster.connect_client(), cluster.connect_client(1)
     client.apply_definitions(DEFINITIONS)
     odd_ids = range(1001, ID_COUNT, BATCH_ID_COUNT)
     client.execute_sql("INSERT INTO command VALUES " + ", ".join(f"(1, {odd_id})" for odd_id in odd_ids))
     transaction = client.begin_transaction(timeout=55, criticality=15)
+    query = "SELECT id FROM command WHERE site = 1 AND id >= $1 AND id < $2" + query_suffix
     for odd_id in odd_ids:
-        transaction.execute_sql("SELECT id FROM command WHERE site = 1 AND id >= $1 AND id < $2", [odd_id, odd_id + 1])
+        transaction.execute_sql(query, [odd_id, odd_id + 1])
     transaction.execute_sql("INSERT INTO command VALUES (0, 0)")
     for first_id in range(0, ID_COUNT, BATCH_ID_COUNT):
         for procedure in ("add_even_ids", "delete_even_ids"):
@@ -53,4 +54,5 @@ def commit_beside_deletes(case):
     raise PromiseBroken("the block aborted with a conflict, although nobody used its keys")
 
 
-run_case(commit_beside_deletes)
+if __name__ == "__main__":
+    run_case(commit_beside_deletes)
