@@ -6,6 +6,24 @@ namespace {
 constexpr std::size_t kChunkBytes = std::size_t{8} << 10U;
 constexpr std::size_t kPageBytes = std::size_t{56} << 10U;
 
+/// As encode_to(), with one check of the capacity. Every replica appends several for each block.
+void write_entry(ByteWriter& writer, const LedgerEntry& entry) {
+  char* output = writer.reserve_tail((9 * kMaxVarintBytes) + entry.participants.size() +
+                                     entry.transactions.size());
+  output = store_varint(output, to_number(entry.block.home));
+  output = store_varint(output, static_cast<std::uint64_t>(entry.block.term));
+  output = store_varint(store_varint(output, entry.block.sequence), entry.slots);
+  output = store_varint(output, entry.timestamp ? 1 : 0);
+  if (entry.timestamp) {
+    output = store_fixed64(output, static_cast<std::uint64_t>(*entry.timestamp));
+  }
+  output = store_varint(output, static_cast<std::uint8_t>(entry.kind));
+  for (const ByteView bytes : {entry.participants, entry.transactions}) {
+    output = store_raw(store_varint(output, bytes.size()), bytes);
+  }
+  writer.set_end(output);
+}
+
 }  // namespace
 
 void CommitLedger::add_vote(const VoteRecord& vote, ByteView participants) {
@@ -64,7 +82,7 @@ void CommitLedger::append_entry(ShardId peer, const LedgerEntry& entry) {
   }
   PeerLedger& ledger = peers_[peer];
   LedgerChunk& chunk = ledger.open_chunk;
-  encode_to(ledger.open_entries, entry);
+  write_entry(ledger.open_entries, entry);
   chunk.max_timestamp = std::max(chunk.max_timestamp, entry.timestamp.value_or(Timestamp{}));
   if (entry.block.home == peer && entry.kind != LedgerEntryKind::kUnchanged) {
     chunk.first_block =

@@ -322,6 +322,13 @@ TEST_P(SubscriptionOrderTest, ReadHasTheCommitsThatPrecedeTheSubscription) {
   }
 }
 
+/// Clients still reach `site`.
+void cut_site_from_other_sites(Cluster& cluster, SiteId site) {
+  cluster.get_world().links.add_fault({.matches = [site](const Host& sender, const Host& receiver) {
+    return sender.node && receiver.node && (sender.location == site) != (receiver.location == site);
+  }});
+}
+
 /// The clock of site 3 steps forward by the parameter, in milliseconds. Sites 0 and 1 hear of that
 /// 100 ms later.
 class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithParamInterface<int> {
@@ -372,7 +379,7 @@ TEST_P(SteppedSubscriptionTest, QueryHasTheCommitsThatPrecedeTheSubscription) {
 TEST_P(SteppedSubscriptionTest, QueryHasTheirWritesAtAnotherSite) {
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site IN (2, 3) AND id = 0");
   run_for(10ms);
-  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 10s);
+  cut_site_from_other_sites(cluster, 3);
   subscribe_to_stepped_site();
   EXPECT_EQ(query_load(2), Value(std::int64_t{1}));
 }
@@ -380,7 +387,7 @@ TEST_P(SteppedSubscriptionTest, QueryHasTheirWritesAtAnotherSite) {
 TEST_P(SteppedSubscriptionTest, LocalQueryDoesNotWaitForTheSteppedSite) {
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
   subscribe_to_stepped_site();
-  faults.cut_links(3, {0, 1, 2}, Direction::kBoth, 10s);
+  cut_site_from_other_sites(cluster, 3);
   const WallTime started_at = cluster.get_time();
   EXPECT_EQ(query_load(0), Value(kInitialLoad));
   EXPECT_LT(cluster.get_time() - started_at, 20ms);
@@ -389,9 +396,7 @@ TEST_P(SteppedSubscriptionTest, LocalQueryDoesNotWaitForTheSteppedSite) {
 INSTANTIATE_TEST_SUITE_P(Steps, SteppedSubscriptionTest, testing::Values(300, 1000));
 
 TEST_F(ClientCatalogTest, ScanFailsIfHomeCannotFollowTheClockOfASubscription) {
-  cluster.get_world().links.add_fault({.matches = [](const Host& sender, const Host& receiver) {
-    return sender.node && receiver.node && (sender.location == 3) != (receiver.location == 3);
-  }});
+  cut_site_from_other_sites(cluster, 3);
   faults.step_clocks(cluster.list_nodes_at(3), 5s, 20s);
   run_for(3s);
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
