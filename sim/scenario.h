@@ -91,7 +91,7 @@ enum class Variant : std::uint8_t {
   kSignals,
   /// DDL races with moves of the catalog, among the seed's faults. CatalogSimulation runs it.
   kCatalogMoves,
-  /// As kSiteRecovery, with participants that have only a guard or delete a missing row.
+  /// As kSiteRecovery, with participants that have only a guard or update a missing row.
   kUnwrittenSites,
 };
 

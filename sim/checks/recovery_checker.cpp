@@ -87,7 +87,7 @@ void RecoveryChecker::check_report(const MarkTransaction& transaction,
   }
   const TransactionId id = transaction.id;
   if (const recovery::LostCommit* const entry = find_entry(recovery.report, id)) {
-    // A shard can be lost before it has told another that its DELETE matched no row.
+    // A shard can be lost before it has told another that its UPDATE matched no row.
     const std::optional<Bucket>& unwritten = transaction.unwritten_bucket;
     if (unwritten && !transaction.is_guarded &&
         (recovery.lost_sites.contains(unwritten->site) ||

@@ -40,6 +40,8 @@ BEGIN
                                 extension => '200ms');
   END IF;
 END $$;
+CREATE TABLE unused (site integer, bucket integer, id bigint, value bigint,
+  PRIMARY KEY (site, bucket, id)) WITH (site_column = site, shard_column = bucket);
 CREATE PROCEDURE add_marks_and_no_write(p_id bigint, p_child_site integer, p_site1 integer,
   p_bucket1 integer, p_site2 integer, p_bucket2 integer, p_site3 integer, p_bucket3 integer,
   p_site integer, p_bucket integer, p_is_guarded boolean) LANGUAGE plpgsql AS $$
@@ -49,7 +51,7 @@ BEGIN
     SELECT row_count INTO guarded_count FROM total WHERE site = p_site AND bucket = p_bucket;
     IF guarded_count < 0 THEN RAISE EXCEPTION 'negative row_count'; END IF;
   ELSE
-    DELETE FROM mark WHERE site = p_site AND bucket = p_bucket AND id = -1 - p_id;
+    UPDATE unused SET value = 0 WHERE site = p_site AND bucket = p_bucket AND id = p_id;
   END IF;
   CALL add_marks(p_id, p_child_site, p_site1, p_bucket1, p_site2, p_bucket2, p_site3, p_bucket3);
 END $$;

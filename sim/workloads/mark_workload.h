@@ -24,7 +24,7 @@ struct MarkTransaction {
   std::vector<Bucket> buckets;
   /// Where its child increments the row of `echo` with the transaction's number.
   std::optional<SiteId> child_site;
-  /// There it has a guard if `is_guarded`, and otherwise deletes a missing row.
+  /// There it has a guard if `is_guarded`, and otherwise updates a missing row.
   std::optional<Bucket> unwritten_bucket;
   bool is_guarded = false;
   Future<TransactionResult> answer;

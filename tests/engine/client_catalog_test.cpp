@@ -329,21 +329,22 @@ void cut_site_from_other_sites(Cluster& cluster, SiteId site) {
   }});
 }
 
-/// The clock of site 3 steps forward by the parameter, in milliseconds. Sites 0 and 1 hear of that
-/// 100 ms later.
+/// The clock of site 3 steps forward by the parameter, in milliseconds.
 class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithParamInterface<int> {
  public:
-  SteppedSubscriptionTest() {
+  SteppedSubscriptionTest()
+      : ClientProtocolTest([](ClusterOptions& options) { options.links.base_round_trip = 200us; }) {
     query_rows(0, "SELECT * FROM feeder");
-    query_rows(3, "UPDATE feeder SET load_kw = 2 WHERE site IN (2, 3) AND id = 0");
-    cluster.get_world().links.add_fault({.matches =
-                                             [](const Host& sender, const Host& receiver) {
-                                               return sender.node && receiver.node &&
-                                                      sender.location >= 2 && receiver.location < 2;
-                                             },
-                                         .loss_ratio = 0,
-                                         .queue_delay = 100ms});
-    run_for(1s);
+    query_rows(2, "SELECT * FROM feeder");
+    query_rows(3, "SELECT * FROM feeder");
+  }
+
+  /// Site 0 then hears no other site until query_load(), whose reply precedes the next heartbeat.
+  void step_clock() {
+    loss_fault_ = cluster.get_world().links.add_fault(
+        {.matches = [](const Host& sender, const Host& receiver) {
+          return sender.node && receiver.node && sender.location != 0 && receiver.location == 0;
+        }});
     faults.step_clocks(cluster.list_nodes_at(3), GetParam() * 1ms, 20s);
     run_for(20ms);
     clients[3] = &connect_client(3, "admin");
@@ -363,28 +364,62 @@ class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithP
     EXPECT_TRUE(is_live);
   }
 
+  void restore_links() { cluster.get_world().links.remove_fault(loss_fault_); }
+
   Value query_load(SiteId site) {
+    restore_links();
     return query_rows(0, fmt::format("SELECT load_kw FROM feeder WHERE site = {} AND id = 0", site))
         .at(0)
         .at(0);
   }
+
+ private:
+  Links::FaultId loss_fault_ = 0;
 };
 
 TEST_P(SteppedSubscriptionTest, QueryHasTheCommitsThatPrecedeTheSubscription) {
+  step_clock();
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
   subscribe_to_stepped_site();
   EXPECT_EQ(query_load(3), Value(std::int64_t{1}));
 }
 
 TEST_P(SteppedSubscriptionTest, QueryHasTheirWritesAtAnotherSite) {
+  step_clock();
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site IN (2, 3) AND id = 0");
-  run_for(10ms);
+  run_for(2ms);
   cut_site_from_other_sites(cluster, 3);
+  // The client's timestamp is then above all that site 2 has heard.
+  query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3 AND id = 1");
   subscribe_to_stepped_site();
   EXPECT_EQ(query_load(2), Value(std::int64_t{1}));
 }
 
+TEST_P(SteppedSubscriptionTest, QueryHasTheWriteThatItWaitedForAtItsHome) {
+  // Site 0 votes before the step, and site 3 after it.
+  const Links::FaultId delay = cluster.get_world().links.add_fault(
+      {.matches =
+           [](const Host& sender, const Host& receiver) {
+             return sender.node && receiver.node && sender.location == 2 && receiver.location == 3;
+           },
+       .loss_ratio = 0,
+       .queue_delay = 15ms});
+  const Submission writer =
+      submit_sql(2, "UPDATE feeder SET load_kw = 1 WHERE site IN (0, 3) AND id = 0", {30s});
+  run_until_sent<site::YesVote>(0);
+  cluster.get_world().links.remove_fault(delay);
+  step_clock();
+  ASSERT_THAT(wait_for_answer(writer), is_committed());
+  run_for(2ms);
+  subscribe_to_stepped_site();
+  const Submission reader = submit_sql(0, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0");
+  run_for(2ms);
+  restore_links();
+  EXPECT_THAT(wait_for_answer(reader).result.rows, testing::ElementsAre(Row{std::int64_t{1}}));
+}
+
 TEST_P(SteppedSubscriptionTest, LocalQueryDoesNotWaitForTheSteppedSite) {
+  step_clock();
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
   subscribe_to_stepped_site();
   cut_site_from_other_sites(cluster, 3);
