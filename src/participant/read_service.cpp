@@ -1,6 +1,7 @@
 #include "participant/read_service.h"
 
 #include "participant/speculated_cells.h"
+#include "site/client_timestamp.h"
 
 namespace firmdb::participant {
 namespace {
@@ -92,20 +93,6 @@ std::uint64_t compute_deduplication_key(const AttemptId& attempt,
     key = site::extend_key(key, item.index);
   }
   return key;
-}
-
-/// Invariant (P3): a client reads the commits that it has seen, also if its home has not yet heard
-/// of the forward clock step that raised their timestamps. Requires Read::client_timestamp.
-bool may_miss_client_commits(site::LogWriter& log, const site::Read& request) {
-  constexpr Duration kMinStep = std::chrono::milliseconds(200);
-  constexpr Duration kMaxClientLead = std::chrono::seconds(1);
-  if (log.observe_client_timestamp(*request.client_timestamp)) {
-    return true;
-  }
-  // This site may have a commit of the stepped site, and not yet the heartbeats that followed it.
-  const WallTime clock = log.to_site_time(log.get_clock());
-  return clock > log.to_site_time(request.snapshot) + kMinStep &&
-         clock + kMaxClientLead > log.to_site_time(*request.client_timestamp);
 }
 
 /// True if `validated` can have returned no other row than the `found_count` unchanged ones that
@@ -238,7 +225,9 @@ MonotonicTime ReadService::poll() {
 
 void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
   site::Read& request = pending->request;
-  if (request.client_timestamp && may_miss_client_commits(context_.log, request)) [[unlikely]] {
+  if (request.client_timestamp &&
+      site::may_miss_client_commits(context_.log, request.snapshot, *request.client_timestamp))
+      [[unlikely]] {
     conflicts_.reject_attempt(request.header.id, site::Cause::kSnapshotBelowClient,
                               request.header.criticality);
     return;

@@ -5,6 +5,7 @@
 #include "program/read_template.h"
 #include "program/retry_shape.h"
 #include "program/write_template.h"
+#include "site/client_timestamp.h"
 #include "txn/conflict_errors.h"
 #include "txn/coordinator.h"
 
@@ -330,8 +331,10 @@ void Execution::run_interpreter(Transaction& transaction) {
   if (is_first_run) {
     begin_reader(transaction);
   } else if (const auto missed = transaction.find_missed_client_timestamp();
-             missed && context_.log.observe_client_timestamp(*missed)) [[unlikely]] {
-    // Another site has confirmed it meanwhile, perhaps by a commit that this attempt waited for.
+             missed && site::may_miss_client_commits(context_.log, run.snapshot, *missed))
+      [[unlikely]] {
+    // Another site has raised the clock meanwhile, perhaps by a commit that this attempt waited
+    // for.
     coordinator_.restart_transaction(transaction, {Reason::kConflict}, false);
     return;
   } else if (run.timestamp_locks && !finish_lock_round(transaction)) [[unlikely]] {
