@@ -28,8 +28,11 @@ No design without a wait can cover a site that is lost between the commit and it
 ## Definitions at an empty site 0
 
 An empty site 0 that had heard no survivor acknowledged DDL, with a warning that the other sites lacked it. The recovery then refused the nodes until the operator erased them, so the change was lost.
-The first definitions now need half of the sites, counting those whose messages site 0 has accepted. That is the complement of the majority that a recovery needs without `--force-minority`.
+The first definitions now need half of the sites, counting those that know no other incarnation of site 0. That is the complement of the majority that a recovery needs without `--force-minority`.
 One other site would not do, because two lost sites confirm each other. A majority would be all sites of a cluster of two.
+
+At first site 0 contacted every site for that. `ScaleTest` failed, with 288 sessions at one node of 96 sites instead of under 113, because a contact lasts a minute.
+Heartbeats between neighbors now carry the joined sites until the first catalog version.
 
 ## Bugs that the checks found
 

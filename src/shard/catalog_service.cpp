@@ -3,7 +3,6 @@
 #include "program/rule_set.h"
 #include "shard/background_work.h"
 #include "shard/event_service.h"
-#include "shard/predecessor_check.h"
 #include "txn/commit_timing.h"
 
 namespace firmdb::shard {
@@ -98,27 +97,6 @@ std::optional<Error> check_next_site(site::LeaderContext& context, SiteId site) 
   return std::nullopt;
 }
 
-/// Invariant: empty sites that a recovery can replace without --force-minority accept no
-/// definition, because they are fewer than half of the sites, and no survivor agrees with them.
-std::optional<Error> check_new_cluster(site::LeaderContext& context) {
-  const absl::btree_set<SiteId> agreeing_sites = list_agreeing_sites(context.state);
-  const SiteId site_count = context.node.get_site_count();
-  if (2 * agreeing_sites.size() >= site_count) {
-    return std::nullopt;
-  }
-  for (SiteId site = 0; site < site_count; ++site) {
-    if (!agreeing_sites.contains(site)) {
-      context.router.prepare_standby_contact(get_first_shard(site));
-    }
-  }
-  return Error{
-      Reason::kSiteUnreachable,
-      fmt::format("the definitions were not applied: a cluster's first ones need {} of its "
-                  "{} sites, and site {} has reached {}, including itself. Start the others, or "
-                  "run `firmdb site recover` if this site has lost its disks",
-                  (site_count + 1) / 2, site_count, context.get_site(), agreeing_sites.size())};
-}
-
 }  // namespace
 
 std::vector<std::string> CatalogService::list_deadline_warnings(
@@ -199,14 +177,6 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
   if (const auto failure = failures_.find(request.change_id); failure != failures_.end()) {
     return fail(failure->second);
   }
-  if (const auto error = appended_version_ == 0 ? check_new_cluster(context_) : std::nullopt) {
-    // The sites may still be starting. The last quarter of the timeout is for the answer.
-    if (context_.node.now.wall + std::min<Duration>(request.timeout / 4, 1s) < request.deadline) {
-      return Handling::kDeferred;
-    }
-    remember_failure(request, *error);
-    return fail(*error);
-  }
   if (request.next_site.value_or(request.writer.site) != request.writer.site) {
     if (const std::optional<Error> error = check_next_site(context_, *request.next_site)) {
       remember_failure(request, *error);
@@ -226,6 +196,14 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
     return Handling::kDeferred;
   }
   if (const auto* error = std::get_if<Error>(&*result)) {
+    remember_failure(request, *error);
+    return fail(*error);
+  }
+  if (const auto error = appended_version_ == 0 ? quorum_.find_refusal() : std::nullopt) {
+    // The sites may still be starting. The last quarter of the timeout is for the answer.
+    if (context_.node.now.wall + std::min<Duration>(request.timeout / 4, 1s) < request.deadline) {
+      return Handling::kDeferred;
+    }
     remember_failure(request, *error);
     return fail(*error);
   }

@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "shard/client_link.h"
+#include "shard/new_cluster_quorum.h"
 #include "shard/program_cache.h"
 #include "site/leader_context.h"
 
@@ -38,6 +39,7 @@ class CatalogService {
   /// A version whose source is lost may never be completed, and another may take its positions.
   void discard_partial_copy();
   [[nodiscard]] program::CatalogVersion get_appended_version() const { return appended_version_; }
+  NewClusterQuorum& get_quorum() { return quorum_; }
 
  private:
   using ChangePointer = std::shared_ptr<const sql::EncodedChange>;
@@ -75,6 +77,7 @@ class CatalogService {
   site::LeaderContext& context_;
   ClientLink& link_;
   const ProgramCache& programs_;
+  NewClusterQuorum quorum_{context_};
   /// At the catalog site, this includes a version whose chunks are still being appended.
   program::CatalogVersion appended_version_;
   state::CatalogPosition appended_end_;

@@ -161,6 +161,7 @@ void Leader::handle_site_message(ShardId sender, site::Message& message) {
             context_.log.observe_timestamp(body.clock);
             collector_.handle_watermark(sender, body.watermark);
             arming_.handle_announcement(sender, body.arming_sequence);
+            catalog_service_.get_quorum().add_joined_sites(body.joined_sites);
             // A rule without a change is armed, so it must not arrive before its disarming.
             if (arming_.has_received(sender, body.arming_sequence)) {
               catalog_service_.handle_announcement(sender, body.catalog_version);
@@ -332,7 +333,8 @@ MonotonicTime Leader::send_heartbeats() {
        .site_time = now.wall,
        .catalog_version = context_.state.catalog.get_version(),
        .watermark = std::move(watermark),
-       .arming_sequence = context_.state.arming.get_last_sequence()});
+       .arming_sequence = context_.state.arming.get_last_sequence(),
+       .joined_sites = catalog_service_.get_quorum().list_joined_sites()});
 }
 
 MonotonicTime Leader::poll() {

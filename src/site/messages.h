@@ -72,6 +72,8 @@ struct Heartbeat {
   Duration recurring_stall_time{};
   /// The sender's NodeContext::voters.
   ReplicaSet voters;
+  /// See shard::NewClusterQuorum. Empty once the sender has a catalog.
+  std::vector<SiteId> joined_sites;
 };
 
 enum class LockMode : std::uint8_t { kNone, kShared, kExclusive, kMaxValue = kExclusive };
