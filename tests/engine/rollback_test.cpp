@@ -72,9 +72,12 @@ TEST_F(SingleReplicaRollbackTest, CopyOfAnEarlierTermStopsTheSite) {
 }
 
 TEST_F(RollbackTest, SiteStopsAlthoughItsTermAndLogHaveOvertakenTheLostOnes) {
+  // A client that has heard of the lost entries would expose the copy before the peers do.
+  clients[3]->get_process().stop();
   restore_site(copy_before_commit());
   faults.isolate_sites({3}, Direction::kBoth, 5s);
   restart_site(3, 6);
+  clients[3] = &connect_client(3, "admin");
   for (int count = 0; count < 100; ++count) {
     ASSERT_THAT(run_sql(3, "CALL shed(3, 2, -1)"), is_committed());
   }
