@@ -194,7 +194,8 @@ TEST_F(RemainingSiteTest, RemainingReplicaKeepsItsSiteOutOfTheNewCluster) {
   for (Node* node : cluster.list_replicas(7)) {
     node->get_options().accepts_unverified_files = true;
   }
-  restart_site(7, 1);
+  // The option ends once the site serves, so this replica restarts together with the others.
+  faults.cut_power({&cluster.get_node({7, 1})}, 10ms);
   erase_nodes([](NodeId node) { return node != NodeId{7, 1}; });
   expect_site_7_ignored();
 }
