@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <span>
+
 namespace firmdb::recovery {
 namespace {
 
