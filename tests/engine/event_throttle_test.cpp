@@ -83,7 +83,7 @@ TEST_F(EventThrottleTest, ExcessReadingsAreRefusedAndFiringsKeepTheirRate) {
 TEST_F(EventThrottleTest, TableWithinTheMinimumRateKeepsAllReadings) {
   define_storm(1, 14us);
   const Counts counts = measure_storm(kMinRatePerS);
-  EXPECT_GT(counts.skipped_count, 0);
+  EXPECT_LT(counts.commit_count, counts.accepted_count * 3 / 4);
   EXPECT_NEAR(counts.accepted_count, kMinRatePerS / 2.0, 100);
 }
 
