@@ -74,8 +74,8 @@ void load_retired(state::ShardState& shard, Firing& record) {
 
 void load_retired(state::ShardState& shard, BlockRecord& record) {
   std::vector<std::uint32_t> offsets;
-  const Bytes slots = convert_slots(record.block.slots, offsets);
-  apply_record(shard, state::BlockRecord{record.block.header, record.block.participants, slots});
+  const Bytes slots = convert_slots(record.slots, offsets);
+  apply_record(shard, state::BlockRecord{record.header, record.participants, slots});
 }
 
 void load_retired(state::ShardState& shard, FinishRecord& record) {
@@ -101,8 +101,12 @@ void load_retired(state::ShardState& shard, const HandoffUnknownRecord& record) 
 }
 
 void load_retired(state::ShardState& shard, HomeBlockItem& item) {
-  item.block.block.slots = convert_slots(item.block.block.slots, item.block.offsets);
-  shard.home_blocks.find_or_insert(item.id) = std::move(item.block);
+  Bytes slots = convert_slots(item.block.slots, item.offsets);
+  shard.home_blocks.find_or_insert(item.id) = {
+      .block = {item.block.header, std::move(item.block.participants), std::move(slots)},
+      .offsets = std::move(item.offsets),
+      .ballots = std::move(item.ballots),
+      .unknown_slots = item.unknown_slots};
 }
 
 void load_retired(state::ShardState& shard, FiringItem& item) {

@@ -110,7 +110,9 @@ struct Completion {
 
 /// Its slots' completions have the layout above.
 struct BlockRecord {
-  state::BlockRecord block;
+  state::BlockHeader header;
+  absl::InlinedVector<state::ShardSlots, 8> participants;
+  ByteView slots;
 };
 
 /// Its layout is the current one, but an episode that it ends reports nothing.
@@ -141,8 +143,10 @@ struct HandoffUnknownRecord {
 
 struct HomeBlockItem {
   state::BlockId id;
-  /// As in BlockRecord.
-  state::HomeBlock block;
+  BlockRecord block;
+  std::vector<std::uint32_t> offsets;
+  state::BlockBallots ballots;
+  state::SlotMask unknown_slots = 0;
 };
 
 struct FiringItem {

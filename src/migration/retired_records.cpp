@@ -29,6 +29,18 @@ void load_retired(state::ShardState& shard, const Format3ArmingRecord& record) {
   apply_record(shard, converted);
 }
 
+void load_retired(state::ShardState& shard, Format4VotedBlock& item) {
+  state::VotedBlock& block = shard.votes.get_map().find_or_insert(item.id);
+  block.resolved = item.resolved;
+  for (Format4Vote& vote : item.votes) {
+    block.votes.push_back({.vote = std::move(vote.vote), .open_count = vote.open_count});
+    for (const auto& [header_offset, offset, commit_timestamp, slot, is_done] : vote.operations) {
+      block.votes.back().operations.push_back(
+          {header_offset, offset, commit_timestamp, slot, is_done});
+    }
+  }
+}
+
 void load_retired(state::ShardState& shard, const Format3History& item) {
   shard.history = {.end = item.end.convert_point(),
                    .evicted_entry_count = item.evicted_entry_count,

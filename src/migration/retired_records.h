@@ -74,8 +74,31 @@ struct Format4History {
   state::BranchRecord branch;
 };
 
+/// A state::LoggedOperation without `no_effect`.
+struct Format4Operation {
+  std::uint32_t header_offset = 0;
+  std::uint32_t offset = 0;
+  Timestamp commit_timestamp{};
+  state::Slot slot = 0;
+  bool is_done = false;
+};
+
+struct Format4Vote {
+  state::BasicVote<Bytes> vote;
+  std::vector<Format4Operation> operations;
+  std::uint32_t open_count = 0;
+};
+
+/// Several items of one block add up.
+struct Format4VotedBlock {
+  state::BlockId id;
+  state::SlotMask resolved = 0;
+  std::vector<Format4Vote> votes;
+};
+
 using RetiredItem = TaggedVariant<          //
     Tagged<1, format2::CatalogChunk>,       //
+    Tagged<3, Format4VotedBlock>,           //
     Tagged<4, format4::HomeBlockItem>,      //
     Tagged<7, format4::FiringItem>,         //
     Tagged<8, format4::BasicEpisodesItem>,  //

@@ -79,7 +79,6 @@ using RowItem = MapItem<program::Key, StoredVersion>;
 /// A new item takes a tag from the range of its role; see state/records.h.
 using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                                //
                               Tagged<2, RowItem>,                                  //
-                              Tagged<3, MapItem<BlockId, VotedBlock>>,             //
                               Tagged<5, MapItem<BlockId, WitnessedBlock>>,         //
                               Tagged<6, Watermark>,                                //
                               Tagged<9, MapItem<ShardId, HandoffChannel>>,         //
@@ -111,6 +110,7 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<58, AbandonedAction>,                         //
                               Tagged<59, MapItem<TransactionId, HandedFamily>>,    //
                               Tagged<66, MapItem<BlockId, HomeBlock>>,             //
+                              Tagged<67, MapItem<BlockId, VotedBlock>>,            //
                               Tagged<75, LateOutcomesItem>,                        //
                               Tagged<76, MapItem<BlockId, ReturnedValues>>,        //
                               Tagged<77, MapItem<BlockId, AwaitedResults>>,        //
