@@ -20,7 +20,7 @@
   - A recheck dropped its guards, so a child acted although `IF reserve < 50 THEN RAISE` held. It now reads and evaluates them, except those on the root's own rows.
     Exact reads in every recheck were rejected: a `CHECK` on a row that the root updated by an intent would fail on the second subtraction.
   - A child got the key of a dropped `INSERT`, such as `event_time()`. Such a child now keeps its whole committed call. The first attempt replaced only the arguments that equalled
-    any written key: that opened the old feeder at the new site, and mistook 0 and 1 for keys (`rules_recheck_mixes_arguments`).
+    any written key: that opened the old feeder at the new site, and mistook 0 and 1 for keys (`rules_retry_mixes_arguments_and_site`).
   - `shed(1, 60), shed(2, 40)` and `shed(2, 60), shed(1, 40)` were paired by order. A tie now goes to equal leading arguments. Without a declared identity, that remains a guess.
   - The probe of a rule without a condition saw the root's write, and ended the episode with its failed child. It now gets the former rows too, while a child may need a retry.
   - With a hold-off, such a rule did not act again while one child kept failing. Its episode now also ends after the hold-off's duration. An error of a rule on a durable table is no child to retry.
@@ -30,7 +30,7 @@
 - **Later fixes:** [retried-arguments.md](retried-arguments.md) replaced the selection of arguments and the pairing.
 - **Tests:** `engine.*RetryTest`, `state.Episode*`; scripts `rules_primary_write_dropped_after_contingency`, `rules_retry_fails_on_own_write`,
   `rules_dropped_write_fires_child`, `rules_remote_root_repeats_child`, `rules_retry_ignores_hold_off`, `rules_shadow_rule_shifts_positions`,
-  `rules_recheck_ignores_guard`, `rules_retry_acts_on_dropped_write`, `rules_retry_pairs_wrong_child`, `rules_probe_cancels_retry`,
+  `rules_recheck_ignores_guard`, `rules_retry_acts_on_dropped_write`, `rules_exchanged_amounts_repeat_child`, `rules_probe_cancels_retry`,
   `rules_lost_site_stops_hold_off_rule`, `rules_retry_exceeds_committed_debit`, `rules_idle_sibling_cancels_retry`.
 - **Cost:** A root that writes and triggers, or has several children, logs its plan: about 12 bytes for each child, 5 for each argument, and the former rows.
   An episode whose root wrote before the upgrade is retried only if the root now writes nothing, because the old data does not say whether it or its contingency wrote.

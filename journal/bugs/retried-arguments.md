@@ -16,10 +16,10 @@
 - **Failed attempt,** found by the model tester of this fix: the first version chose one whole call, and took every number for an amount. A falling frequency
   beside a growing debit vetoed both calls, line 5 "confirmed" line 3, and a lower setpoint counted as less. Now each argument is chosen alone, and is an amount only if the code computes it from
   the same value as the debit, or it moves with the debit. That version also paired children by a generated integer key, so one acted twice. Scripts:
-  `rules_retry_rejects_both_calls`, `rules_retry_rejects_logged_call`, `rules_retry_takes_identifier_for_amount`, `rules_retry_repeats_child_with_command_id`.
+  `rules_retry_rejects_both_calls`, `rules_logging_parent_blocks_retry`, `rules_retry_takes_identifier_for_amount`, `rules_retry_repeats_child_with_command_id`.
   It also ignored a debit that inserts its row, and replaced a sample time that nothing looked up. A `CHECK` on a `float8` debit had always failed the recheck.
   Scripts: `rules_retry_mishandles_debit`, `rules_retry_passes_expired_timestamp`. An inserted number counts only if the child adds it to a row:
-  at first a logged line number did too (`rules_retry_takes_logged_line_for_debit`).
+  at first a logged line number did too (`rules_retry_trips_line_of_expired_reading`).
 - **No right call exists** if the parent has debited in one direction and the present reading gives the other. The committed call would act against the
   reading, and the recheck's without a debit. The child then aborts with `stale_reading`.
 - **Rejected:**

@@ -11,5 +11,5 @@
   third transaction may precede the parent.
 - **Not chosen:** Repeating only failures leaves a child waiting for a dead site's vote until its deadline. Restarting every unfinished
   child at the parent's commit costs a round trip for children that depend on nothing.
-- **Tests:** `engine.EarlyChildTest`; scripts `rules_early_child_fails_on_old_rows` and `rules_early_children_drain_restarts`.
+- **Tests:** `engine.EarlyChildTest`; scripts `rules_early_child_fails_on_old_rows` and `rules_early_children_abort_on_idle_site`.
 - **Cost:** A parent with children copies its written keys. An early child with one of those three failures runs twice. Not measured.

@@ -6,5 +6,5 @@
 - **Fix:** While a site sheds nothing, a transaction's first restart needs no budget. That covers every planned second run, such as
   the fallback to exact reads.
 - **Not chosen:** A refill with time has no right rate. An exemption for hold-offs misses the other planned restarts.
-- **Tests:** `engine.EarlyChildTest.ChildrenUnderAHoldOffAllCommitOnAnIdleSite`; script `rules_hold_off_drains_restarts`.
+- **Tests:** `engine.EarlyChildTest.ChildrenUnderAHoldOffAllCommitOnAnIdleSite`; script `rules_hold_off_aborts_siblings`.
 - **Cost:** Conflicts can double the attempts before the budget applies, where they could add half. Under shedding nothing changes.

@@ -1,4 +1,4 @@
-"""T12, C17, C30: an aborted transaction leaves no effect, and every request is idempotent.
+"""An aborted transaction leaves no effect, and every request is idempotent.
 
 Trigger: procedure open_breaker only raises an exception, because maintenance has blocked it. A
 client calls it, and its link loses packets for a moment. After the call has raised AbortedError,

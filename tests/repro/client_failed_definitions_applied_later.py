@@ -1,4 +1,4 @@
-"""Q28, C30: DDL that fails with any error but in_progress is not applied, and never will be.
+"""DDL that fails with any error but in_progress is not applied, and never will be.
 
 Trigger: a client sends `DROP TABLE setting` before that table exists, and its link then loses
 packets for about a second. After the call has raised "does not exist", another client creates and

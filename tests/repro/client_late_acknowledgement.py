@@ -1,4 +1,4 @@
-"""C17, S23, S24: every request is idempotent, and a cursor misses no record without a gap.
+"""Every request is idempotent, and a cursor misses no record without a gap.
 
 Trigger: under 25% packet loss, an actuator acknowledges a record. After that call has returned,
 it rewinds its cursor in the only documented way: drop_cursor, then a subscription with

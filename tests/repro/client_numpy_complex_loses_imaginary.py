@@ -1,4 +1,4 @@
-"""C27: a value that FirmDB cannot store raises TypeError, ValueError or OverflowError.
+"""A value that FirmDB cannot store raises TypeError, ValueError or OverflowError.
 
 Trigger: a phasor, numpy.complex128(300+400j), is published to a double precision column.
 Expected: TypeError, as for Python's own complex.

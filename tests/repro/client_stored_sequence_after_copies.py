@@ -1,4 +1,4 @@
-"""S4: a subscriber that resumes at its stored sequence number misses no record without an error.
+"""A subscriber that resumes at its stored sequence number misses no record without an error.
 
 Trigger: the cluster returns to copies of all its files while the subscriber is stopped, and then
 commits more changes than it has lost.

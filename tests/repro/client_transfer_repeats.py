@@ -1,4 +1,4 @@
-"""C17: every request is idempotent, also transfer_leadership without a target.
+"""Every request is idempotent, also transfer_leadership without a target.
 
 Trigger: 50% of the datagrams to clients are lost during `firmdb transfer-leadership`.
 Expected: one handover. The old leader is a follower afterwards, so the operator can stop it.

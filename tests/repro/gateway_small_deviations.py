@@ -1,4 +1,4 @@
-"""Four small deviations. Each case names its promise, and has an equivalent spelling as its control.
+"""Four small deviations. Each case has an equivalent spelling as its control.
 
 Expected: PostgreSQL's result, or an error where the case accepts one.
 Got: ALTER ROLE ... NOSUPERUSER resets max_criticality; a DO block casts text to timestamptz in UTC without an
@@ -10,7 +10,6 @@ import psycopg
 
 
 def rotate_password(admin, dsn, is_control):
-    """A14, Q1."""
     admin.execute("CREATE ROLE relay PASSWORD 'old'; ALTER ROLE relay SET max_criticality = 9")
     admin.execute(f"ALTER ROLE relay LOGIN {'' if is_control else 'NOSUPERUSER'} PASSWORD 'new'")
     relay = psycopg.connect(dsn, user="relay", password="new", options="-c criticality=9")
@@ -18,7 +17,6 @@ def rotate_password(admin, dsn, is_control):
 
 
 def cast_into_record(admin, dsn, is_control):
-    """C41."""
     admin.execute("CREATE TABLE event (site int PRIMARY KEY, at timestamptz, label text) WITH (site_column = site)")
     admin.execute("INSERT INTO event VALUES (0, NULL, '2025-03-04 10:00')")
     try:
@@ -32,7 +30,6 @@ def cast_into_record(admin, dsn, is_control):
 
 
 def compare_catalog_boolean(admin, _dsn, is_control):
-    """C35."""
     query = "SELECT count(*) FROM pg_attribute WHERE attnotnull"
     try:
         count = admin.execute(query + (" = true" if is_control else " = 't'")).fetchone()[0]
@@ -42,7 +39,6 @@ def compare_catalog_boolean(admin, _dsn, is_control):
 
 
 def deallocate_in_script(admin, _dsn, is_control):
-    """C46."""
     statements = ["SAVEPOINT s", "DEALLOCATE ALL", "RELEASE s"]
     with admin.transaction():
         for text in statements if is_control else [";".join(statements)]:

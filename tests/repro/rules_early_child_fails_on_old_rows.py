@@ -1,6 +1,6 @@
 """A default (parallel) child fails on rows that its own parent has already replaced.
 
-Promises: R31, T14, B19 (a child follows its parent in the serial order),
+Promised: a child follows its parent in the serial order.
 Trigger: an operator points a line at a spare sensor because the old one is dead. The rule on that
 UPDATE checks the line. With the argument `reroute`, the operator moves the line's relief from a
 lost site to a running one instead.

@@ -3,8 +3,8 @@
 Trigger: the overload outlasts the hold-off of 4 s, so the check sheds at sites 1 and 2 again. Site 2 is cut off for
 that sample.
 Expected: the next sample retries the child, and site 2 sheds a second time.
-Got: the episode dates from its first held-off sample, so it ends at once, and the new one is held off. Site 2 misses
-this round.
+Got: the episode dates from its first held-off sample, so it ends at once, and the new one is held off. Site 2 does
+not shed a second time.
 Control: no samples arrive during the first hold-off.
 """
 

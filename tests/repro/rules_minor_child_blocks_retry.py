@@ -1,6 +1,6 @@
 """A criticality-0 child that waits for a minor lock delays the retry of its critical sibling.
 
-Promises: B12, T26, R21 (a failed child is retried while the overload lasts).
+Promised: a failed child is retried while the overload lasts.
 Trigger: no fault. A check of criticality 15 triggers a trip and a counter update of criticality 0.
 The trip fails on an interlock, which is released 300 ms later. A block of criticality 1 has read
 the counter at site 1. The sensor keeps reporting the overload every 20 ms.

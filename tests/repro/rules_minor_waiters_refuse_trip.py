@@ -1,6 +1,6 @@
 """A sensor's waiting criticality-0 firings make an idle site refuse its criticality-15 trip.
 
-Promises: B22 (refused lowest criticality first), B12, R24.
+Promised: the lowest criticality is refused first.
 Trigger: no fault. A rule of criticality 0 stores each change of one sensor, which reports at
 100 Hz and has valid_for = '20s'. A block of criticality 1 has read the target table for 4 s.
 Then the sensor reports an overload.

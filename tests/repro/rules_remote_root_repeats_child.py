@@ -1,9 +1,9 @@
-"""A repeated parent fires no child position that has written.
+"""A retry at another site starts no child whose key has written.
 
 Trigger: a rule with `site => 2` triggers one child for site 1 and one for site 2. Site 2 is cut off when an
 overload starts, so the rule runs at the sensor's site. The link is repaired while the overload lasts.
 Expected: each site sheds once.
-Got: the retry runs at site 2 without the episode's committed positions, so site 1 sheds twice.
+Got: the retry runs at site 2, and site 1 sheds twice.
 Control: the rule has no `site`.
 """
 

@@ -1,11 +1,10 @@
 """A child that has written does not fire again in its episode.
 
 Trigger: a check triggers send_command(feeder, id) for each overloaded feeder, with the next free integer ids.
-The child inserts
-a row into a command table. Feeder 1's child commits, and feeder 2's fails once. With the argument `recovered`, only
-feeder 1 is overloaded from then on.
+The child inserts a row into a command table. Feeder 1's child commits, and feeder 2's fails once. With the argument
+`recovered`, only feeder 1 is overloaded from then on.
 Expected: one command for each overloaded feeder.
-Got: two for feeder 1, and none for feeder 2. The retry pairs the children by the inserted id.
+Got: two for feeder 1, and none for feeder 2.
 Control: the key column has the type text.
 """
 

@@ -3,7 +3,7 @@
 Trigger: the check opens the first two available feeders, unless they are open. Feeder 1 opens. Feeder 2 fails, as its
 site is cut off, and is then marked as unavailable. Each retry triggers only the substitute, feeder 3.
 Expected: feeder 3 opens.
-Got: open_feeder(0, 3) is paired with open_feeder(0, 1), which has written, so it never fires while the overload lasts.
+Got: feeder 3 never opens while the overload lasts.
 Control: the retry also triggers feeder 1 again.
 """
 

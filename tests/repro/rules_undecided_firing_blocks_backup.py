@@ -1,6 +1,6 @@
 """An isolated site refuses a sensor's local backup trip for the whole split.
 
-Promises: T28 (an isolated site commits its single-site transactions), B14, B5.
+Promised: an isolated site commits its single-site transactions.
 Trigger: one cut. Site 0 is isolated while some lines' primary actions, which write at site 1, are
 proposed. They get `outcome_unknown`. A less critical rule trips each line's local breaker.
 Expected: every overloaded line's backup commits, because it needs no other site and no held row.

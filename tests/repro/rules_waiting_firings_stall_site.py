@@ -1,6 +1,6 @@
 """Criticality-0 firings that wait for their sensors' earlier firings stall the site's leaders.
 
-Promises: B12, T26, T3, B22, R27 (such a rule only "loses some firings").
+Promised: such a rule only loses some of its own firings.
 Trigger: no fault. A rule of criticality 0 stores each change of 200 sensors at 50 Hz, with the
 documented `repeat => '1us'` and valid_for = '10s'. An operator's block has read its target table.
 With the argument `expiry`, the rule is an expiry rule instead, and the sensors fall silent.

@@ -1,9 +1,9 @@
 """With an expiry rule, a leader keeps a timer for every sample of the last valid_for, outside any limit.
 
 Trigger: a reading table has valid_for = '1 hour' and an ON DELETE rule that reports silent sensors. 3,000 sensors
-publish 7 million samples, which is what one site of the brief receives in 7 minutes. The rows take 1.4 MB.
+publish 7 million samples, which is 7 minutes of one site's reference load. The rows take 1.4 MB.
 Expected: a node stays near its documented budget of 144 MiB plus twice row_memory_limit_bytes.
-Got: the leader grows by about 50 bytes with each sample, and would for an hour: 3 GB at the brief's rate.
+Got: the leader grows by about 50 bytes with each sample, and would for an hour: 3 GB at that rate.
 Control: no expiry rule.
 """
 

@@ -1,6 +1,6 @@
 """A storm of criticality-0 firings starves the readings, and the site collapses.
 
-Trigger: one site takes the brief's rate, 3,300 sensors at 5 Hz. The table has 30 threshold rules of criticality 0
+Trigger: one site takes 3,300 sensors at 5 Hz. The table has 30 threshold rules of criticality 0
 (or as many as the first argument says), and for 10 s all sensors exceed the thresholds. There is no fault.
 Expected: the site sheds those firings, but stores the readings and commits the criticality-15 trips of another
 sensor.

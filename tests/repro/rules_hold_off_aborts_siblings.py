@@ -3,8 +3,7 @@
 Trigger: a rule of criticality 12 with a hold-off triggers 24 children, which write distinct rows. It fires 20 times
 a second on an otherwise idle site, which also sees an occasional call of criticality 15.
 Expected: every child commits.
-Got: the planned second runs use up the restart budget, which time does not refill. From then on, about half
-of each firing's children abort with `conflict`.
+Got: after some firings, about half of each firing's children abort with `conflict` instead of running again.
 Control: the rule has no hold-off.
 """
 

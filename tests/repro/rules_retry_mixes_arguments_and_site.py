@@ -3,8 +3,7 @@
 Trigger: the action picks the most loaded feeder, logs an order for it, and triggers its trip at the feeder's site.
 The trip of feeder 7 at site 1 fails once. At the next sample, feeder 9 at site 2 is the most loaded.
 Expected: the order has fixed the key, which has site 1. So nothing opens, and the failed trip is listed.
-Got: the recheck replaces the argument by the committed key but keeps its own `site`. Feeder 7 at site 2 opens, which
-no evaluation has chosen.
+Got: the retry has the first feeder and the second `site`. Feeder 7 at site 2 opens, which no evaluation has chosen.
 Control: the loads do not change.
 """
 

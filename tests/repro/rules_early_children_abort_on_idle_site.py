@@ -1,12 +1,10 @@
-"""On an idle site, the children of a durable table's rule abort with `conflict` for good.
+"""On an idle site, the children of a durable table's rule commit, however often they have to restart.
 
-Promises: R31, T22, B22 (work is aborted only for a conflict or under overload).
 Trigger: no fault and one client, with one call at a time. An UPDATE changes 8 remote breakers.
 Its rule fires a default (parallel) child for each, which reads that breaker and writes its own row.
 An occasional `SELECT 1` at criticality 15 keeps them out of the top class.
 Expected: every child commits, because no other transaction touches its rows.
-Got: each child starts on a snapshot that precedes its parent and must restart. That spends more
-restart tokens than the transactions earn, so after some hundred calls children abort.
+Got: each child restarts once, because its snapshot precedes its parent. After some hundred calls, children abort.
 Control: `coupling => 'sequential'`.
 """
 

@@ -1,10 +1,9 @@
-"""On an idle cluster, every other UPDATE that matches no row aborts with `overload`.
+"""An UPDATE that matches no row commits on an idle cluster, however often it is repeated.
 
-Trigger: one client runs, one after the other, UPDATE statements whose full key names no row. A NULL in a column
-with a CHECK does the same. Each falls back from an intent to an exact read, which takes a restart from the budget
-for conflicts, but adds only half of one. The site has seen a more critical transaction in the last minute.
+Trigger: one client runs 3,000 UPDATE statements in sequence, whose full key names no row. Each falls back from an
+intent to an exact read. The site has seen a more critical transaction in the last minute.
 Expected: `UPDATE 0` every time; there is no conflict, stale reading or load.
-Got: after about 2,200 statements, half of them abort with "the restart budget is exhausted".
+Got: after about 2,200 statements, half of them abort with `overload`.
 Control: the row exists.
 """
 

@@ -3,7 +3,7 @@
 Trigger:  the action inserts the overloaded line, 3, into a log, and triggers its trip, whose site is cut off. Two
           seconds later line 3 is idle, and line 5 is overloaded. The breaker's key is not the line.
 Expected: line 5 opens, and line 3 stays closed.
-Got:      the inserted 5 counts as a larger debit than the inserted 3, so the child opens line 3, and never line 5.
+Got:      the retried child opens line 3, and never line 5.
 Control:  the present line is 3 and the expired one is 5, so the number has not grown.
 """
 

@@ -1,9 +1,9 @@
 """A failed child runs while the overload lasts, also if the overload shrinks a little.
 
-Trigger: the action logs the sample's number, and passes it to its child with the excess. It debits nothing.
+Trigger: the action logs the sample's number, and passes it to its child with the excess.
 The child's site is cut off for one sample. Then the excess falls from 50 to 45 MW.
 Expected: the child, or its contingency, acts once.
-Got: the logged key excludes the present call, and the smaller excess the committed one. Nothing is shed.
+Got: the child is not retried, so nothing is shed.
 Control: the excess stays at 50 MW.
 """
 

@@ -3,8 +3,7 @@
 Trigger: a check sheds 60 kW at the site with the largest load and 40 kW at the next. Site 2 is cut off at the first
 sample, so only site 1 sheds. That makes site 2 the largest, so the retry exchanges the amounts.
 Expected: each site sheds once.
-Got: shed_load(2, 60) differs in one argument from both earlier children, and is paired by order with
-shed_load(1, 60), which has written. Site 1 sheds twice, and site 2 never.
+Got: site 1 sheds twice, and site 2 never.
 Control: site 1 stays the largest.
 """
 
