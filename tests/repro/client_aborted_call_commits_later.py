@@ -8,40 +8,15 @@ Got: a retransmitted copy runs the new procedure, and the aborted id commits a c
 Control: the blocked procedure has an unreachable write, so the site remembers its answer.
 """
 
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
+from checkers.links import apply_filter, list_udp_ports
 from harness import Case, PromiseBroken, run_case, wait_until
 
 PROCEDURE = "CREATE OR REPLACE PROCEDURE open_breaker(note text) LANGUAGE plpgsql AS $$ BEGIN {} END $$"
 RAISE_STATEMENT = "RAISE EXCEPTION 'blocked for maintenance';"
 INSERT_STATEMENT = "INSERT INTO command VALUES (0, transaction_id());"
-
-
-def list_udp_ports() -> set[int]:
-    tables = [Path("/proc/thread-self/net", name) for name in ("udp", "udp6")]
-    return {
-        int(line.split()[1].split(":")[1], 16)
-        for table in tables
-        if table.exists()
-        for line in table.read_text().splitlines()[1:]
-    }
-
-
-def apply_filter(rules: str) -> None:
-    subprocess.run(
-        ["nft", "-f", "-"],
-        text=True,
-        check=True,
-        input=f"""
-        add table inet cuts
-        add chain inet cuts input {{ type filter hook input priority 0; }}
-        flush chain inet cuts input
-        {rules}
-    """,
-    )
 
 
 def check_aborted_call(case: Case) -> str:

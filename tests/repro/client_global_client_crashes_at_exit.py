@@ -8,9 +8,9 @@ Control: main resets the pointer before it returns. Needs g++, and the installed
 DIRECTORY`, or the script runs `cmake --install` on the build.
 """
 
-import argparse
 import subprocess
 
+from checkers.cpp_client import compile_program
 from harness import PromiseBroken, expect_equal, run_case
 
 RUN_COUNT = 500
@@ -27,35 +27,8 @@ int main(int count, char** arguments) {
 """
 
 
-def compile_program(case):
-    parser = argparse.ArgumentParser()
-    parser.add_argument("--prefix")
-    if not (prefix := parser.parse_args(case.arguments).prefix):
-        prefix = case.root / "install"
-        subprocess.run(["cmake", "--install", case.build, "--prefix", prefix], check=True, capture_output=True)
-    subprocess.run(
-        [
-            "g++",
-            "-std=c++20",
-            "-x",
-            "c++",
-            "-",
-            f"-I{prefix}/include",
-            f"-L{prefix}/lib",
-            "-lfirmdb",
-            f"-Wl,-rpath,{prefix}/lib",
-            "-o",
-            case.root / "reader",
-        ],
-        input=PROGRAM,
-        text=True,
-        check=True,
-    )
-    return case.root / "reader"
-
-
 def check_exit_codes(case):
-    program = compile_program(case)
+    program = compile_program(case, PROGRAM)
     command = [program, case.start_cluster(site_count=1, replica_count=3).file] + ["reset"] * case.is_control
     for index in range(RUN_COUNT):
         try:

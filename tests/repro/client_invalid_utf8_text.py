@@ -8,9 +8,9 @@ Control: the string is UTF-8. Needs g++, and the installed C++ client: pass `--p
 `cmake --install` on the build.
 """
 
-import argparse
 import subprocess
 
+from checkers.cpp_client import compile_program
 from harness import expect_equal, run_case
 
 PROGRAM = r"""
@@ -23,35 +23,8 @@ int main(int, char** arguments) {
 """
 
 
-def compile_program(case):
-    parser = argparse.ArgumentParser()
-    parser.add_argument("--prefix")
-    if not (prefix := parser.parse_args(case.arguments).prefix):
-        prefix = case.root / "install"
-        subprocess.run(["cmake", "--install", case.build, "--prefix", prefix], check=True, capture_output=True)
-    subprocess.run(
-        [
-            "g++",
-            "-std=c++20",
-            "-x",
-            "c++",
-            "-",
-            f"-I{prefix}/include",
-            f"-L{prefix}/lib",
-            "-lfirmdb",
-            f"-Wl,-rpath,{prefix}/lib",
-            "-o",
-            case.root / "writer",
-        ],
-        input=PROGRAM,
-        text=True,
-        check=True,
-    )
-    return case.root / "writer"
-
-
 def check_readers(case):
-    writer = compile_program(case)
+    writer = compile_program(case, PROGRAM)
     cluster = case.start_cluster(site_count=1, replica_count=1)
     client = cluster.connect_client()
     client.apply_definitions(

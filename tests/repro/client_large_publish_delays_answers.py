@@ -7,9 +7,9 @@ Control: 1,000 rows. Needs g++, and the installed C++ client: pass `--prefix DIR
 --install` on the build.
 """
 
-import argparse
 import subprocess
 
+from checkers.cpp_client import compile_program
 from harness import PromiseBroken, run_case
 
 PROGRAM = r"""
@@ -32,35 +32,8 @@ int main(int, char** arguments) {
 """
 
 
-def compile_program(case):
-    parser = argparse.ArgumentParser()
-    parser.add_argument("--prefix")
-    if not (prefix := parser.parse_args(case.arguments).prefix):
-        prefix = case.root / "install"
-        subprocess.run(["cmake", "--install", case.build, "--prefix", prefix], check=True, capture_output=True)
-    subprocess.run(
-        [
-            "g++",
-            "-std=c++20",
-            "-x",
-            "c++",
-            "-",
-            f"-I{prefix}/include",
-            f"-L{prefix}/lib",
-            "-lfirmdb",
-            f"-Wl,-rpath,{prefix}/lib",
-            "-o",
-            case.root / "feed",
-        ],
-        input=PROGRAM,
-        text=True,
-        check=True,
-    )
-    return case.root / "feed"
-
-
 def check_answer_times(case):
-    program = compile_program(case)
+    program = compile_program(case, PROGRAM)
     cluster = case.start_cluster(site_count=1, replica_count=1)
     cluster.connect_client().apply_definitions("""
 CREATE TABLE flow (site int, id int, at timestamptz, PRIMARY KEY (site, id))

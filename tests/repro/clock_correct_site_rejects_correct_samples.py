@@ -14,8 +14,8 @@ import os
 import subprocess
 import sys
 import time
-from pathlib import Path
 
+from checkers.clock_offset import set_clock_offset
 from harness import Case, expect_equal, run_case
 
 SCHEMA = """
@@ -43,32 +43,20 @@ print(len(errors), "of 20 publications failed", errors[-1:])
 """
 
 
-def set_clock_offset(path: Path, offset_seconds: float) -> dict[str, str]:
-    """Returns the environment of processes that follow the offset in `path`. Running ones do so within 1 s."""
-    path.with_suffix(".next").write_text(f"{offset_seconds:+}\n")
-    return {
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME_TIMESTAMP_FILE": str(path.with_suffix(".next").rename(path)),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "NO_FAKE_STAT": "1",
-    }
-
-
 def check_samples(case: Case) -> None:
     variant = case.arguments[0] if case.arguments else "default"
     cluster = case.create_cluster(site_count={"sole": 1, "pair": 2}.get(variant, 3), replica_count=1)
     site = 0 if variant == "sole" else 1
     offset_seconds = 3600 if variant == "isolated" else 1.5
     is_corrected = variant in ("sole", "isolated")
-    environment = set_clock_offset(cluster.root / "site_offset", offset_seconds)
+    environment = set_clock_offset(cluster.root, offset_seconds)
     for node in cluster.nodes:
         cluster.start_nodes(node, environment=environment if is_corrected or node == (0, 0) else None)
     assert cluster.wait_until_healthy()
     cluster.connect_client().apply_definitions(SCHEMA)
     time.sleep(1)
     if is_corrected:
-        set_clock_offset(cluster.root / "site_offset", 0)
+        set_clock_offset(cluster.root, 0)
         time.sleep(7)
     if variant == "isolated":
         cluster.cut_links([(1, 0)], [(0, 0), (2, 0)])
@@ -78,7 +66,7 @@ def check_samples(case: Case) -> None:
     client = cluster.connect_client(site)
     client.execute_sql("INSERT INTO feeder VALUES ($1, 0)", [site], timeout=5)
     publisher_offset = 0 if case.is_control else offset_seconds
-    environment = set_clock_offset(cluster.root / "publisher_offset", publisher_offset)
+    environment = set_clock_offset(case.root, publisher_offset)
     subprocess.run(
         [sys.executable, "-c", PUBLISHER, str(cluster.file), str(site), str(publisher_offset)],
         env={**os.environ, **environment, "PYTHONPATH": str(case.build / "python")},

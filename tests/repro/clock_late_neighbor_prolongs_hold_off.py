@@ -9,8 +9,8 @@ Control:  the clock of site 0 stays correct.
 
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
+from checkers.clock_offset import set_clock_offset
 from harness import Case, expect_equal, run_case
 
 SCHEMA = """
@@ -24,21 +24,9 @@ CREATE RULE overload AS ON UPDATE TO flow DO ALSO SELECT trigger_transaction(she
 """
 
 
-def set_clock_offset(path: Path, offset_seconds: float) -> dict[str, str]:
-    """Returns the environment of processes that follow the offset in `path`. Running ones do so within 1 s."""
-    path.with_suffix(".next").write_text(f"{offset_seconds:+}\n")
-    return {
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME_TIMESTAMP_FILE": str(path.with_suffix(".next").rename(path)),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "NO_FAKE_STAT": "1",
-    }
-
-
 def check_hold_off(case: Case) -> None:
     cluster = case.create_cluster(site_count=2, replica_count=1)
-    cluster.start_nodes((0, 0), environment=set_clock_offset(cluster.root / "offset", 0))
+    cluster.start_nodes((0, 0), environment=set_clock_offset(cluster.root, 0))
     cluster.start_nodes((1, 0))
     assert cluster.wait_until_healthy()
     cluster.connect_client().apply_definitions(SCHEMA)
@@ -53,7 +41,7 @@ def check_hold_off(case: Case) -> None:
 
     assert count_actions_after_overload(0) == 1
     cluster.kill_nodes((1, 0))
-    set_clock_offset(cluster.root / "offset", 0 if case.is_control else -3600)
+    set_clock_offset(cluster.root, 0 if case.is_control else -3600)
     time.sleep(10)
     cluster.start_nodes((1, 0))
     cluster.find_leader(1)

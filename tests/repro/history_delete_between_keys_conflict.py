@@ -12,18 +12,7 @@ import contextlib
 import time
 
 from harness import PromiseBroken, run_case
-
-BATCH_ID_COUNT = 2000
-ID_COUNT = 40_000
-DEFINITIONS = """
-CREATE TABLE command (site integer, id integer, PRIMARY KEY (site, id)) WITH (site_column = site);
-CREATE PROCEDURE add_even_ids(first_id integer, id_count integer) LANGUAGE plpgsql AS $$ BEGIN
-    FOR index IN 0..id_count / 2 - 1 LOOP INSERT INTO command VALUES (1, first_id + 2 * index); END LOOP;
-END $$;
-CREATE PROCEDURE delete_even_ids(first_id integer, id_count integer) LANGUAGE plpgsql AS $$ BEGIN
-    FOR index IN 0..id_count / 2 - 1 LOOP DELETE FROM command WHERE site = 1 AND id = first_id + 2 * index; END LOOP;
-END $$;
-"""
+from history_delete_around_range_conflict import BATCH_ID_COUNT, DEFINITIONS, ID_COUNT
 
 
 def commit_beside_deletes(case):

@@ -9,11 +9,11 @@ Control:  the rows fill half of the limit.
 
 import collections
 import contextlib
-import resource
 import threading
 import time
 
 from harness import PromiseBroken, run_case
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 BATCH_ROW_COUNT = 30
@@ -30,12 +30,7 @@ SELECT = "SELECT count(note) FROM asset WHERE site = 0 AND id >= $1 AND id < $1 
 
 def check_nodes(case):
     criticality = int(case.arguments[0]) if case.arguments else 15
-    cluster = case.create_cluster(site_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_site(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     batch_count = 0

@@ -8,7 +8,7 @@ Control:  all rounds use rows of one length.
 """
 
 from harness import PromiseBroken, run_case, wait_until
-from support import start_limited_node
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 ROW_LENGTHS = [1000, 1500, 2200, 3000, 4000, 6000, 9000]
@@ -35,7 +35,7 @@ def run_rounds(case, client):
 
 
 def check_node(case):
-    cluster = start_limited_node(case, MEMORY_BYTES)
+    cluster = start_limited_site(case, MEMORY_BYTES, replica_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     try:

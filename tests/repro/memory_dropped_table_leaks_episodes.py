@@ -9,10 +9,10 @@ Control:  a normal sample of each sensor ends its episodes before the drop.
 """
 
 import contextlib
-import resource
 from datetime import UTC, datetime
 
 from harness import PromiseBroken, run_case, wait_until
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 ROUND_COUNT = 12
@@ -40,12 +40,7 @@ def publish_samples(case, cluster, client, megawatts):
 
 
 def check_nodes(case):
-    cluster = case.create_cluster(site_count=1, settings="[replication]\nmin_election_timeout_ms = 300\n")
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_site(case, MEMORY_BYTES, settings="[replication]\nmin_election_timeout_ms = 300\n")
     client = cluster.connect_client()
     client.apply_definitions(PROCEDURE)
     for round_number in range(1, ROUND_COUNT + 1):

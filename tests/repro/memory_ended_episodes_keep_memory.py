@@ -13,7 +13,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from harness import PromiseBroken, run_case
-from support import start_limited_node
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 SENSOR_COUNT = 30_000
@@ -30,7 +30,7 @@ CREATE PROCEDURE report_level() LANGUAGE plpgsql AS $$ BEGIN END $$;
 
 
 def check_node(case):
-    cluster = start_limited_node(case, MEMORY_BYTES)
+    cluster = start_limited_site(case, MEMORY_BYTES, replica_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
 

@@ -12,7 +12,7 @@ import time
 from datetime import UTC, datetime
 
 from harness import Case, PromiseBroken, run_case
-from support import get_metrics, start_limited_node
+from support import get_metrics, start_limited_site
 
 MEMORY_BYTES = 1 << 30
 SENSOR_COUNT = 30_000
@@ -32,7 +32,7 @@ DO ALSO SELECT trigger_transaction(check_line(), criticality => 0, deadline => '
 
 
 def check_node(case: Case) -> str:
-    cluster = start_limited_node(case, MEMORY_BYTES)
+    cluster = start_limited_site(case, MEMORY_BYTES, replica_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA.format(child_count=1 if case.is_control else 200))
     max_byte_count = 0

@@ -11,7 +11,7 @@ import contextlib
 from datetime import UTC, datetime
 
 from harness import PromiseBroken, run_case, wait_until
-from support import start_limited_node
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 SENSOR_COUNT = 30_000
@@ -32,7 +32,7 @@ DO ALSO SELECT trigger_transaction(trip_line(NEW.id), criticality => 10);
 
 
 def check_node(case):
-    cluster = start_limited_node(case, MEMORY_BYTES)
+    cluster = start_limited_site(case, MEMORY_BYTES, replica_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
 

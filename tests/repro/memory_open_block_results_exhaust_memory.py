@@ -9,9 +9,9 @@ Control:  each block rolls back before the next begins.
 """
 
 import collections
-import resource
 
 from harness import PromiseBroken, run_case, wait_until
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 SCHEMA = """
@@ -25,12 +25,7 @@ CHILD_STATEMENT = "SELECT trigger_transaction(note(repeat('x', 500000)))"
 
 def check_nodes(case):
     statement, block_count = (CHILD_STATEMENT, 2500) if "child" in case.arguments else (RESULT_STATEMENT, 800)
-    cluster = case.create_cluster(site_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_site(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     client.execute_sql("INSERT INTO asset VALUES (0, 1, repeat('x', 60000))")

@@ -10,9 +10,9 @@ Control: each block rolls back before the next begins.
 """
 
 import collections
-import resource
 
 from harness import Case, PromiseBroken, run_case, wait_until
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 BLOCK_COUNT = 2500
@@ -30,12 +30,7 @@ VARIANTS = {
 
 def check_nodes(case: Case) -> str:
     statement, parameters = VARIANTS[case.arguments[0] if case.arguments else "result"]
-    cluster = case.create_cluster(site_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_site(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     client.execute_sql("INSERT INTO asset VALUES " + ", ".join(f"(0, {index})" for index in range(40)))

@@ -8,9 +8,9 @@ Control: each block rolls back before the next begins.
 """
 
 import collections
-import resource
 
 from harness import PromiseBroken, run_case, wait_until
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 BLOCK_COUNT = 1500
@@ -21,12 +21,7 @@ STATEMENT = "INSERT INTO asset VALUES " + ", ".join(f"(0, $1 + {index}, repeat('
 
 
 def check_nodes(case):
-    cluster = case.create_cluster(site_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_site(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     blocks, errors = [], collections.Counter()

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import Case, PromiseBroken, run_case
-from support import start_limited_node
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 SCHEMA = """
@@ -26,7 +26,7 @@ INSERT = "INSERT INTO message VALUES " + ", ".join(
 
 
 def check_nodes(case: Case) -> str:
-    cluster = start_limited_node(case, MEMORY_BYTES)
+    cluster = start_limited_site(case, MEMORY_BYTES, replica_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     if not case.is_control:

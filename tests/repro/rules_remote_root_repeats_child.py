@@ -25,10 +25,10 @@ DO ALSO SELECT trigger_transaction(plan_shedding(), deadline => '500ms' {site_op
 """
 
 
-def check_single_action(case: Case) -> None:
+def check_single_action(case: Case, rule_site: int = 2) -> None:
     cluster = case.start_cluster()
     client = cluster.connect_client()
-    client.apply_definitions(SCHEMA.format(site_option="" if case.is_control else ", site => 2"))
+    client.apply_definitions(SCHEMA.format(site_option="" if case.is_control else f", site => {rule_site}"))
     client.execute_sql("INSERT INTO relief VALUES (1, 0), (2, 0)")
 
     def publish_overload(sample_count: int) -> None:
@@ -45,4 +45,5 @@ def check_single_action(case: Case) -> None:
     expect_equal("(site, shed_count)", client.execute_sql("SELECT * FROM relief").rows, [(1, 1), (2, 1)])
 
 
-run_case(check_single_action)
+if __name__ == "__main__":
+    run_case(check_single_action)

@@ -8,19 +8,14 @@ Control: 1,000 tokens.
 """
 
 import contextlib
-import resource
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Case, PromiseBroken, run_case, wait_until
+from support import start_limited_site
 
 
 def check_nodes(case: Case) -> None:
-    cluster = case.create_cluster(site_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (1 << 30, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    assert cluster.wait_until_healthy()
+    cluster = start_limited_site(case, 1 << 30)
     client = cluster.connect_client()
 
     def send_statement(index: int) -> None:

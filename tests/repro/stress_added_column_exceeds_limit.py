@@ -33,7 +33,7 @@ def call_until_limit(case, client, procedure):
                 return
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1, settings=f"[engine]\nrow_memory_limit_bytes = {LIMIT_BYTES}\n")
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
@@ -57,4 +57,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

@@ -47,7 +47,7 @@ def run_checks(case, cluster, process_index, counts, start_event):
     time.sleep(MAX_LOAD_SECONDS + 5)
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1)
     counts, start_event = multiprocessing.RawArray("q", PROCESS_COUNT * THREAD_COUNT), multiprocessing.Event()
     workers = [
@@ -85,4 +85,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

@@ -8,21 +8,14 @@ statement to each successor.
 Control: 400 queries.
 """
 
-import resource
-
 from harness import PromiseBroken, run_case, wait_until
+from support import start_limited_site
 
 COLUMNS = ", ".join(f"value{index} integer" for index in range(250))
 
 
-def run(case):
-    cluster = case.create_cluster(site_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (int(case.arguments[0] if case.arguments else 1) << 30, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    if not cluster.wait_until_healthy():
-        raise TimeoutError("the cluster did not start")
+def check_promise(case):
+    cluster = start_limited_site(case, int(case.arguments[0] if case.arguments else 1) << 30)
     client = cluster.connect_client()
     client.apply_definitions(
         f"CREATE TABLE w (site integer PRIMARY KEY, id integer, {COLUMNS}) WITH (site_column = site)"
@@ -41,4 +34,4 @@ def run(case):
     return answer
 
 
-run_case(run)
+run_case(check_promise)

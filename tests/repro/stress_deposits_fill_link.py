@@ -14,7 +14,8 @@ import time
 from collections import Counter
 from datetime import UTC, datetime
 
-from harness import Case, Cluster, PromiseBroken, run_case
+from checkers.links import limit_links
+from harness import Case, PromiseBroken, run_case
 
 SENSOR_COUNT = 4000
 SCHEMA = """
@@ -29,21 +30,6 @@ DO ALSO SELECT trigger_transaction(check_voltage(), site => 2, criticality => 0)
 CREATE RULE high AS ON UPDATE TO sensor WHERE NEW.site = 0 AND NEW.value > 1000
 DO ALSO SELECT trigger_transaction(ignore_sample(), criticality => 0, deadline => '1s');
 """
-
-
-def limit_link(cluster: Cluster) -> None:
-    commands = [
-        "qdisc add dev lo root handle 1: htb",
-        "class add dev lo parent 1: classid 1:1 htb rate 4mbit burst 32k cburst 32k quantum 1500",
-        "qdisc add dev lo parent 1:1 bfifo limit 64k",
-    ]
-    commands += [
-        f"filter add dev lo parent 1: protocol ip u32 match ip sport {cluster.get_port(source)} 0xffff "
-        f"match ip dport {cluster.get_port(destination)} 0xffff flowid 1:1"
-        for source in cluster.get_site_nodes(0)
-        for destination in cluster.get_site_nodes(1)
-    ]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
 
 
 def check_calls(case: Case) -> str:
@@ -63,7 +49,7 @@ def check_calls(case: Case) -> str:
     time.sleep(0.5)
     cluster.signal_nodes(signal.SIGSTOP, *cluster.get_site_nodes(2))
     time.sleep(0.5)
-    limit_link(cluster)
+    limit_links(cluster, [0], 1, "4mbit")
     results: Counter[str] = Counter()
 
     def measure_failed_seconds(duration_seconds: float) -> float:

@@ -27,7 +27,7 @@ RULE = (
 )
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1, settings=f"[engine]\nrow_memory_limit_bytes = {ROW_LIMIT_MIB << 20}\n")
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA + ("" if case.is_control else RULE))
@@ -49,4 +49,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

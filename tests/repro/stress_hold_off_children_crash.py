@@ -26,7 +26,7 @@ CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw > 1000 DO ALSO SELECT tri
 """
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA.format("" if case.is_control else ", hold_off => '1s'"))
@@ -39,4 +39,4 @@ def run(case):
         raise PromiseBroken(f"nodes exited: {exited}: {cluster.read_log(next(iter(exited))).splitlines()[-1][:300]}")
 
 
-run_case(run)
+run_case(check_promise)

@@ -12,6 +12,7 @@ import subprocess
 import time
 from collections import Counter
 
+from checkers.links import limit_links
 from harness import PromiseBroken, run_case
 
 SCHEMA = """
@@ -27,22 +28,6 @@ END $$;
 """
 
 
-def limit_links(cluster, source_sites, destination_site, rate):
-    commands = ["qdisc add dev lo root handle 1: htb"]
-    for site in source_sites:
-        commands += [
-            f"class add dev lo parent 1: classid 1:{site} htb rate {rate} burst 32k cburst 32k quantum 1500",
-            f"qdisc add dev lo parent 1:{site} bfifo limit 64k",
-        ]
-        commands += [
-            f"filter add dev lo parent 1: protocol ip u32 match ip sport {cluster.get_port(source)} 0xffff "
-            f"match ip dport {cluster.get_port(destination)} 0xffff flowid 1:{site}"
-            for source in cluster.get_site_nodes(site)
-            for destination in cluster.get_site_nodes(destination_site)
-        ]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
-
-
 def count_results(case, client):
     results = Counter()
     for _ in range(20):
@@ -55,7 +40,7 @@ def count_results(case, client):
     return results
 
 
-def run(case):
+def check_promise(case):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
     cluster = case.start_cluster()
     client = cluster.connect_client(1)
@@ -86,4 +71,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

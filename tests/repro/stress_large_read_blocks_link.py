@@ -13,6 +13,7 @@ import threading
 import time
 from collections import Counter
 
+from checkers.links import limit_links
 from harness import PromiseBroken, run_case
 
 ROW_COUNT = 15_000
@@ -28,22 +29,7 @@ END $$;
 """
 
 
-def limit_link(cluster, source_site, destination_site, rate):
-    commands = [
-        "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid 1:1 htb rate {rate} burst 32k cburst 32k quantum 1500",
-        "qdisc add dev lo parent 1:1 bfifo limit 256k",
-    ]
-    commands += [
-        f"filter add dev lo parent 1: protocol ip u32 match ip sport {cluster.get_port(source)} 0xffff "
-        f"match ip dport {cluster.get_port(destination)} 0xffff flowid 1:1"
-        for source in cluster.get_site_nodes(source_site)
-        for destination in cluster.get_site_nodes(destination_site)
-    ]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
-
-
-def run(case):
+def check_promise(case):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
     cluster = case.start_cluster()
     report_client, client = cluster.connect_client(0), cluster.connect_client(1)
@@ -51,7 +37,7 @@ def run(case):
     client.execute_sql("INSERT INTO feeder VALUES (0, 1000000)")
     for first_id in range(0, ROW_COUNT, 500):
         client.call_procedure("add_assets", [first_id])
-    limit_link(cluster, 1, 0, case.arguments[0] if case.arguments else "40mbit")
+    limit_links(cluster, [1], 0, case.arguments[0] if case.arguments else "40mbit", queue_limit="256k")
     answers = []
 
     def run_report():
@@ -89,4 +75,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

@@ -20,7 +20,7 @@ STATEMENT = """DO $$ DECLARE flow_mw double precision; BEGIN
 END $$"""
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
@@ -37,4 +37,4 @@ def run(case):
     return answer
 
 
-run_case(run)
+run_case(check_promise)

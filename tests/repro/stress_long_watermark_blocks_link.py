@@ -14,7 +14,8 @@ import time
 from collections import Counter
 from datetime import UTC, datetime
 
-from harness import Case, Cluster, PromiseBroken, run_case
+from checkers.links import limit_links
+from harness import Case, PromiseBroken, run_case
 
 SCHEMA = """
 CREATE TABLE feeder (site integer PRIMARY KEY, load_kw bigint) WITH (site_column = site);
@@ -28,26 +29,11 @@ DO ALSO SELECT trigger_transaction(update_note(NEW.id), criticality => NEW.id % 
 """
 
 
-def limit_link(cluster: Cluster, rate: str) -> None:
-    commands = [
-        "qdisc add dev lo root handle 1: htb",
-        f"class add dev lo parent 1: classid 1:1 htb rate {rate} burst 8k cburst 8k quantum 1500",
-        "qdisc add dev lo parent 1:1 bfifo limit 64k",
-    ]
-    commands += [
-        f"filter add dev lo parent 1: protocol ip u32 match ip sport {cluster.get_port(source)} 0xffff "
-        f"match ip dport {cluster.get_port(destination)} 0xffff flowid 1:1"
-        for source in cluster.get_site_nodes(0)
-        for destination in cluster.get_site_nodes(1)
-    ]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
-
-
 def check_calls(case: Case) -> str:
     rate, firing_count, timeout = ("4mbit", 16000, 0.08) if "long" in case.arguments else ("2mbit", 1000, 0.15)
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
     cluster = case.start_cluster(replica_count=1)
-    limit_link(cluster, rate)
+    limit_links(cluster, [0], 1, rate, burst="8k")
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     client.execute_sql("INSERT INTO feeder VALUES (1, 0)")

@@ -53,7 +53,7 @@ def limit_cpu_time(cluster, competitor_count):
             cluster.children.append(subprocess.Popen(command, preexec_fn=set_parent_death_signal))
 
 
-def run(case, draw_mw=lambda: 2000.0):
+def run_storm(case, draw_mw=lambda: 2000.0):
     rule_count = int(case.arguments[0]) if case.arguments else 30
     cluster = case.start_cluster(site_count=1)
     client = cluster.connect_client()
@@ -101,4 +101,4 @@ def run(case, draw_mw=lambda: 2000.0):
 
 
 if __name__ == "__main__":
-    run_case(run)
+    run_case(run_storm)

@@ -13,6 +13,7 @@ import threading
 import time
 from collections import Counter
 
+from checkers.links import limit_links
 from harness import PromiseBroken, run_case
 
 LOAD_SECONDS = 8
@@ -27,23 +28,7 @@ END $$;
 """
 
 
-def limit_links(cluster, source_sites, destination_site, rate):
-    commands = ["qdisc add dev lo root handle 1: htb"]
-    for site in source_sites:
-        commands += [
-            f"class add dev lo parent 1: classid 1:{site} htb rate {rate} burst 32k cburst 32k quantum 1500",
-            f"qdisc add dev lo parent 1:{site} bfifo limit 64k",
-        ]
-        commands += [
-            f"filter add dev lo parent 1: protocol ip u32 match ip sport {cluster.get_port(source)} 0xffff "
-            f"match ip dport {cluster.get_port(destination)} 0xffff flowid 1:{site}"
-            for source in cluster.get_site_nodes(site)
-            for destination in cluster.get_site_nodes(destination_site)
-        ]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
-
-
-def run(case):
+def check_promise(case):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
     cluster = case.start_cluster()
     client = cluster.connect_client(1)
@@ -75,4 +60,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

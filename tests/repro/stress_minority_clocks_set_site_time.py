@@ -23,7 +23,7 @@ CREATE TABLE flow (site integer, id integer, sampled_at timestamptz, PRIMARY KEY
 """
 
 
-def run(case):
+def check_promise(case):
     environment = {
         "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
         "FAKETIME": f"-{LAG_SECONDS}",
@@ -59,4 +59,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

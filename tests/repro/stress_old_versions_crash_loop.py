@@ -8,11 +8,11 @@ When restarted, they replay the same entries and exit again, so the site stays d
 Control: the same updates on rows of 60 bytes.
 """
 
-import resource
 import threading
 import time
 
 from harness import PromiseBroken, run_case
+from support import start_limited_nodes
 
 MEMORY_BYTES = 1 << 30
 ROW_COUNT = 500
@@ -25,16 +25,9 @@ END $$;
 """
 
 
-def start_limited_nodes(cluster, nodes):
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-
-
-def run(case):
+def check_promise(case):
     cluster = case.create_cluster(site_count=1)
-    start_limited_nodes(cluster, cluster.nodes)
+    start_limited_nodes(cluster, cluster.nodes, MEMORY_BYTES)
     if not cluster.wait_until_healthy():
         raise TimeoutError("the cluster did not start")
     client = cluster.connect_client()
@@ -60,7 +53,7 @@ def run(case):
     exits = []
     while (exited := cluster.get_exited_nodes()) and len(exits) < 4:
         exits.append(sorted(exited))
-        start_limited_nodes(cluster, exited)
+        start_limited_nodes(cluster, exited, MEMORY_BYTES)
         time.sleep(5)
     if exits:
         count = sum(cluster.read_log(node).count("out_of_memory") for node in cluster.nodes)
@@ -70,4 +63,4 @@ def run(case):
         )
 
 
-run_case(run)
+run_case(check_promise)

@@ -8,9 +8,8 @@ out_of_memory. The clients replay their blocks at its successor, which exits too
 Control: each block commits before the next begins.
 """
 
-import resource
-
 from harness import PromiseBroken, run_case, wait_until
+from support import start_limited_site
 
 MEMORY_BYTES = 1 << 30
 BLOCK_COUNT = 60
@@ -23,14 +22,8 @@ END $$;
 """
 
 
-def run(case):
-    cluster = case.create_cluster(site_count=1)
-    limits = resource.getrlimit(resource.RLIMIT_DATA)
-    resource.setrlimit(resource.RLIMIT_DATA, (MEMORY_BYTES, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
-    resource.setrlimit(resource.RLIMIT_DATA, limits)
-    if not cluster.wait_until_healthy():
-        raise TimeoutError("the cluster did not start")
+def check_promise(case):
+    cluster = start_limited_site(case, MEMORY_BYTES)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
     for first_id in range(0, ROW_COUNT, 500):
@@ -55,4 +48,4 @@ def run(case):
         )
 
 
-run_case(run)
+run_case(check_promise)

@@ -22,7 +22,7 @@ END $$;
 """
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1, settings=f"[engine]\nrow_memory_limit_bytes = {ROW_LIMIT_MIB << 20}\n")
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
@@ -39,4 +39,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

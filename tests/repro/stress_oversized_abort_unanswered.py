@@ -19,7 +19,7 @@ CREATE TABLE total (site integer PRIMARY KEY, mw double precision) WITH (site_co
 """
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster()
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
@@ -42,4 +42,4 @@ def run(case):
     return answers
 
 
-run_case(run)
+run_case(check_promise)

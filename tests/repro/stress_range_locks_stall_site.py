@@ -32,7 +32,7 @@ def run_queries(executor):
         executor.execute_sql(f"SELECT count(*) FROM shed_plan WHERE site = 0 AND line IN ({lines})")
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1)
     client, report_client = cluster.connect_client(), cluster.connect_client()
     client.apply_definitions(SCHEMA)
@@ -70,4 +70,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

@@ -23,7 +23,7 @@ def check_trips(case, draw_mw=lambda: 2000.0):
     storm.SCHEMA += RULE.format(0 if case.is_control else 15)
     case.is_control, case.arguments = False, ["30", *(case.arguments or ["3"])]
     try:
-        summary = storm.run(case, draw_mw)
+        summary = storm.run_storm(case, draw_mw)
     except PromiseBroken as error:
         # The share of accepted readings depends on the host's load, so only the trips are checked.
         summary = str(error)

@@ -31,7 +31,7 @@ CREATE RULE under_frequency AS ON UPDATE TO frequency WHERE NEW.hz < 49.8
 """
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=4)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
@@ -60,4 +60,4 @@ def run(case):
     return f"{outcome.status}, {outcome.reason}: {outcome.message}"
 
 
-run_case(run)
+run_case(check_promise)

@@ -7,12 +7,12 @@ Control: the same CPUs, and sensors that stay below the thresholds.
 """
 
 from harness import run_case
-from stress_minor_firings_starve_readings import run
+from stress_minor_firings_starve_readings import run_storm
 
 
 def check_slow_nodes(case):
     case.arguments = ["30", "2"]
-    return run(case)
+    return run_storm(case)
 
 
 run_case(check_slow_nodes)

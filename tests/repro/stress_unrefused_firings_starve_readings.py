@@ -15,26 +15,8 @@ from collections import Counter
 from datetime import UTC, datetime
 
 from harness import PromiseBroken, run_case
+from stress_minor_firings_starve_readings import PERIOD, SCHEMA, SENSOR_COUNT, SENSORS_PER_FEED, STORM_SECONDS
 
-SENSOR_COUNT = 3300
-SENSORS_PER_FEED = 110
-PERIOD = 0.2
-STORM_SECONDS = 10
-SCHEMA = """
-CREATE TABLE flow (site integer, id integer, mw double precision, sampled_at timestamptz, PRIMARY KEY (site, id))
-    WITH (site_column = site, time_column = sampled_at, valid_for = '500ms');
-CREATE TABLE relay (site integer, id integer, amperes double precision, sampled_at timestamptz, PRIMARY KEY (site, id))
-    WITH (site_column = site, time_column = sampled_at, valid_for = '500ms');
-CREATE TABLE trip (site integer, id integer, PRIMARY KEY (site, id)) WITH (site_column = site);
-CREATE PROCEDURE open_breaker(relay_id integer) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO trip VALUES (0,
-    relay_id); END $$;
-CREATE PROCEDURE check_line(line integer) LANGUAGE plpgsql AS $$ DECLARE flow_mw double precision; BEGIN
-    SELECT mw INTO flow_mw FROM flow WHERE site = 0 AND id = line;
-    IF flow_mw > 5000 THEN CALL open_breaker(-line); END IF;
-END $$;
-CREATE RULE overcurrent AS ON UPDATE TO relay WHERE NEW.amperes > 100 DO ALSO SELECT
-    trigger_transaction(open_breaker(NEW.id), criticality => 15, deadline => '300ms', repeat => 'once');
-"""
 MINOR_RULE = """CREATE RULE level{0} AS ON UPDATE TO flow WHERE NEW.mw > {0} DO ALSO SELECT
     trigger_transaction({1}, criticality => 0);"""
 ACTIONS = {
@@ -46,7 +28,7 @@ ACTIONS = {
 }
 
 
-def run(case):
+def check_promise(case):
     action = ACTIONS["plain" if case.is_control else (case.arguments or ["remote"])[0]]
     cluster = case.start_cluster(site_count=2, replica_count=1)
     client = cluster.connect_client()
@@ -93,4 +75,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

@@ -19,7 +19,7 @@ CREATE TABLE feeder (site integer, id integer, load_kw bigint, PRIMARY KEY (site
 """
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1)
     client = cluster.connect_client()
     client.apply_definitions(SCHEMA)
@@ -49,4 +49,4 @@ def run(case):
     return results
 
 
-run_case(run)
+run_case(check_promise)

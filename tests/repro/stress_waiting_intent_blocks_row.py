@@ -30,7 +30,7 @@ END $$;
 """
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster()
     client, remote_client = cluster.connect_client(0), cluster.connect_client(1)
     client.apply_definitions(SCHEMA)
@@ -80,4 +80,4 @@ def run(case):
     return summary
 
 
-run_case(run)
+run_case(check_promise)

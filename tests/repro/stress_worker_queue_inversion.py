@@ -29,7 +29,7 @@ END $$;
 """
 
 
-def run(case):
+def check_promise(case):
     cluster = case.start_cluster(site_count=1)
     client, report_client, script_client = (cluster.connect_client() for _ in range(3))
     client.apply_definitions(SCHEMA)
@@ -68,4 +68,4 @@ def run(case):
     return dict(results)
 
 
-run_case(run)
+run_case(check_promise)

@@ -107,12 +107,17 @@ def replace_hosts(cluster, hosts):
     cluster.file.write_text(text)
 
 
-def start_limited_node(case, memory_bytes):
-    """Returns a cluster of one node, whose RLIMIT_DATA is `memory_bytes`."""
-    cluster = case.create_cluster(site_count=1, replica_count=1)
+def start_limited_nodes(cluster, nodes, memory_bytes):
+    """Starts `nodes` with an RLIMIT_DATA of `memory_bytes`."""
     limits = resource.getrlimit(resource.RLIMIT_DATA)
     resource.setrlimit(resource.RLIMIT_DATA, (memory_bytes, limits[1]))
-    cluster.start_nodes(*cluster.nodes)
+    cluster.start_nodes(*nodes)
     resource.setrlimit(resource.RLIMIT_DATA, limits)
+
+
+def start_limited_site(case, memory_bytes, **options):
+    """Returns a healthy cluster of one site, whose nodes have an RLIMIT_DATA of `memory_bytes`."""
+    cluster = case.create_cluster(site_count=1, **options)
+    start_limited_nodes(cluster, cluster.nodes, memory_bytes)
     assert cluster.wait_until_healthy()
     return cluster
