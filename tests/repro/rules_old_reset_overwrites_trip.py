@@ -7,12 +7,7 @@ Got: the older reset commits after the trip and closes the breaker.
 Control: no link is cut.
 """
 
-import sys
-from pathlib import Path
-
+from checkers.old_reset import check_order
 from harness import run_case
-
-sys.path.insert(0, str(Path(__file__).resolve().parent / "checkers"))
-from old_reset import check_order
 
 run_case(check_order)

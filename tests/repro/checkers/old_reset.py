@@ -24,12 +24,12 @@ DO ALSO SELECT trigger_transaction(open_breaker(), site => 1, criticality => 15,
 """
 
 
-def check_order(case: Case, restarts_site: bool = False) -> None:
+def check_order(case: Case, restarts_site: bool = False, schema: str = SCHEMA, is_closed: bool = True) -> None:
     """With `restarts_site`, all nodes of site 1 restart before site 2 returns."""
     cluster = case.start_cluster()
     client = cluster.connect_client(site=1)
-    client.apply_definitions(SCHEMA)
-    client.execute_sql("INSERT INTO breaker VALUES (1, true)")
+    client.apply_definitions(schema)
+    client.execute_sql("INSERT INTO breaker VALUES (1, $1)", [is_closed])
 
     def isolate_site(site: int) -> None:
         if not case.is_control:
