@@ -25,6 +25,16 @@ can commit below it, so even the vote does not show whether it matches a row.
 
 No design without a wait can cover a site that is lost between the commit and its copy. The report then lists the commit, which is the safe side. `--variant unwritten_sites` allows only that deviation.
 
+| `measure_cost.py storm.toml --kinds action --instructions`, all replicas | 15ee2303 | With both lists | e312732d, which also appends an entry with one capacity check |
+|---|---|---|---|
+| Instructions in `commit_ledger.cpp` | 3,290 | 3,123 | 2,286 |
+| All instructions | 181,343 | 182,520 | 182,602, with unrelated commits |
+| Log bytes | 1,128 | 1,128 | 1,128 |
+
+Most of the rise in the second column is spread over files that did not change, and was not explained.
+
+I took `BlockRecord` and `LoggedOperation` for unreleased layouts, and did not run `migration_test` before landing. The retired records embedded both, so no released directory with a write opened until 9612f89e.
+
 ## Definitions at an empty site 0
 
 An empty site 0 that had heard no survivor acknowledged DDL, with a warning that the other sites lacked it. The recovery then refused the nodes until the operator erased them, so the change was lost.

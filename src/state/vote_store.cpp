@@ -265,7 +265,7 @@ void VoteStore::record_no_effect(const PendingWrite& write) {
   LoggedOperation& applied = *write.logged;
   applied.no_effect = write.operation.kind ? NoEffect::kMissingRow : NoEffect::kGuard;
   bool has_write = false;
-  const auto has_no_effect = [&](auto operation, auto end) {
+  const auto has_no_effect = [&](auto operation, const auto& end) {
     for (; operation != end && operation->slot == applied.slot; ++operation) {
       if (operation->no_effect == NoEffect::kNone) {
         return false;

@@ -277,6 +277,21 @@ TEST_F(ClientCatalogTest, ManyCursorsPassHiddenRecordsBeforeTheyAreEvicted) {
   EXPECT_THAT(follow_changes(actuator, {.cursor = "bay_199"}).tables, ElementsAre("feeder"));
 }
 
+/// Client 0 follows `site` only until the stream is live.
+void subscribe_to_site(EngineTest& test, SiteId site) {
+  bool is_live = false;
+  StreamHandler<Change> handler;
+  handler.on_live = [&](std::uint64_t /*sequence*/) { is_live = true; };
+  const StreamId stream = test.clients[0]->create_stream_id();
+  test.clients[0]->invoke(&client::ClientCore::follow_changes, stream, StreamOptions{.site = site},
+                          handler);
+  for (int step = 0; step < 1000 && !is_live; ++step) {
+    test.run_for(100us);
+  }
+  test.clients[0]->invoke(&client::ClientCore::cancel_stream, stream);
+  ASSERT_TRUE(is_live);
+}
+
 /// The parameter selects a scan instead of a query.
 class SubscriptionOrderTest : public ClientProtocolTest, public testing::WithParamInterface<bool> {
  public:
@@ -300,17 +315,7 @@ TEST_P(SubscriptionOrderTest, ReadHasTheCommitsThatPrecedeTheSubscription) {
     faults.kill_nodes({&get_leader(3)}, 300ms);
     ASSERT_THAT(run_sql(3, fmt::format("UPDATE feeder SET load_kw = {} WHERE site = 3", load)),
                 is_committed());
-    bool is_live = false;
-    StreamHandler<Change> handler;
-    handler.on_live = [&](std::uint64_t /*sequence*/) { is_live = true; };
-    const StreamId stream = clients[0]->create_stream_id();
-    clients[0]->invoke(&client::ClientCore::follow_changes, stream, StreamOptions{.site = 3},
-                       handler);
-    for (int step = 0; step < 1000 && !is_live; ++step) {
-      run_for(100us);
-    }
-    clients[0]->invoke(&client::ClientCore::cancel_stream, stream);
-    ASSERT_TRUE(is_live);
+    ASSERT_NO_FATAL_FAILURE(subscribe_to_site(*this, 3));
     const auto scan_site = [&](SiteId site, Timestamp timestamp) {
       return std::get<ScanPage>(clients[0]->run_request<Result<ScanPage>>(
           &client::ClientCore::scan_table, ScanRequest{site, "feeder", timestamp}));
@@ -350,20 +355,6 @@ class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithP
     clients[3] = &connect_client(3, "admin");
   }
 
-  void subscribe_to_stepped_site() {
-    bool is_live = false;
-    StreamHandler<Change> handler;
-    handler.on_live = [&](std::uint64_t /*sequence*/) { is_live = true; };
-    const StreamId stream = clients[0]->create_stream_id();
-    clients[0]->invoke(&client::ClientCore::follow_changes, stream, StreamOptions{.site = 3},
-                       handler);
-    for (int step = 0; step < 1000 && !is_live; ++step) {
-      run_for(100us);
-    }
-    clients[0]->invoke(&client::ClientCore::cancel_stream, stream);
-    EXPECT_TRUE(is_live);
-  }
-
   void restore_links() { cluster.get_world().links.remove_fault(loss_fault_); }
 
   Value query_load(SiteId site) {
@@ -380,7 +371,7 @@ class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithP
 TEST_P(SteppedSubscriptionTest, QueryHasTheCommitsThatPrecedeTheSubscription) {
   step_clock();
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
-  subscribe_to_stepped_site();
+  subscribe_to_site(*this, 3);
   EXPECT_EQ(query_load(3), Value(std::int64_t{1}));
 }
 
@@ -391,7 +382,7 @@ TEST_P(SteppedSubscriptionTest, QueryHasTheirWritesAtAnotherSite) {
   cut_site_from_other_sites(cluster, 3);
   // The client's timestamp is then above all that site 2 has heard.
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3 AND id = 1");
-  subscribe_to_stepped_site();
+  subscribe_to_site(*this, 3);
   EXPECT_EQ(query_load(2), Value(std::int64_t{1}));
 }
 
@@ -411,7 +402,7 @@ TEST_P(SteppedSubscriptionTest, QueryHasTheWriteThatItWaitedForAtItsHome) {
   step_clock();
   ASSERT_THAT(wait_for_answer(writer), is_committed());
   run_for(2ms);
-  subscribe_to_stepped_site();
+  subscribe_to_site(*this, 3);
   const Submission reader = submit_sql(0, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0");
   run_for(2ms);
   restore_links();
@@ -421,7 +412,7 @@ TEST_P(SteppedSubscriptionTest, QueryHasTheWriteThatItWaitedForAtItsHome) {
 TEST_P(SteppedSubscriptionTest, LocalQueryDoesNotWaitForTheSteppedSite) {
   step_clock();
   query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3");
-  subscribe_to_stepped_site();
+  subscribe_to_site(*this, 3);
   cut_site_from_other_sites(cluster, 3);
   const WallTime started_at = cluster.get_time();
   EXPECT_EQ(query_load(0), Value(kInitialLoad));
