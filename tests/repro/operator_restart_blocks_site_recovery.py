@@ -25,6 +25,7 @@ def check_recovery(case: Case) -> None:
     cluster.kill_nodes(LOST_NODE)
     shutil.rmtree(cluster.get_data_directory(LOST_NODE))
     cluster.start_nodes(LOST_NODE)
+    cluster.find_leader(LOST_NODE[0])
     time.sleep(START_SECONDS)
 
     cluster.kill_nodes(LOST_NODE)
