@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTickInterval = 1ms;
 constexpr Duration kMaxP99 = 100ms;
+constexpr Duration kSetupTimeout = 30s;
 
 /// The nodes are on this machine, so it is their time too.
 WallTime read_wall_clock() {
@@ -32,6 +33,26 @@ T get_value(Result<T> result) {
   return std::move(std::get<T>(result));
 }
 
+/// Returns when `site` has stored a sample of each of its feeders. Until then a scan correctly
+/// omits the feeders that have never reported, which check_shed_history counts as a violation.
+void publish_first_loads(const BlockingClient& client, SiteId site, const ShedOptions& options) {
+  const WallTime deadline = read_wall_clock() + kSetupTimeout;
+  for (WallTime now = read_wall_clock(); now < deadline; now = read_wall_clock()) {
+    std::vector<Row> loads;
+    loads.reserve(kFeedersPerSite);
+    for (std::int64_t id = 0; id < kFeedersPerSite; ++id) {
+      loads.push_back(make_load_row(options, (site * kFeedersPerSite) + id, now));
+    }
+    if (client.publish_readings("feeder_load", std::move(loads)).accepted_count ==
+        kFeedersPerSite) {
+      return;
+    }
+    std::this_thread::sleep_for(kTickInterval);
+  }
+  throw std::runtime_error(
+      fmt::format("site {} did not accept the first loads within {} s", site, kSetupTimeout / 1s));
+}
+
 class ShedClients {
  public:
   ShedClients(const std::filesystem::path& cluster_file, const ShedOptions& options) {
@@ -42,7 +63,7 @@ class ShedClients {
     const BlockingClient client(*clients_.front());
     get_value(client.apply_definitions(make_shed_definitions(options)));
     for (const std::string& statement : list_shed_inserts()) {
-      get_value(client.execute_sql(statement, {}, {.timeout = 30s}).get_result());
+      get_value(client.execute_sql(statement, {}, {.timeout = kSetupTimeout}).get_result());
     }
     const auto record_outcome = [this](std::uint64_t /*sequence*/, Outcome&& outcome) {
       if (!outcome.info.rule.empty()) {
@@ -53,6 +74,9 @@ class ShedClients {
     };
     for (const std::unique_ptr<Client>& follower : clients_) {
       follower->follow_outcomes({.start_sequence = 0}, {.on_record = record_outcome});
+    }
+    for (SiteId site = 0; site < kShedSiteCount; ++site) {
+      publish_first_loads(BlockingClient(*clients_[site]), site, options);
     }
   }
 

@@ -97,6 +97,11 @@ std::int64_t compute_load_kw(const ShedOptions& options, std::int64_t feeder, Wa
       .draw_uniform(Range<std::uint32_t>{50, 150});
 }
 
+Row make_load_row(const ShedOptions& options, std::int64_t feeder, WallTime sampled_at) {
+  return {feeder / kFeedersPerSite, feeder % kFeedersPerSite,
+          compute_load_kw(options, feeder, sampled_at), sampled_at};
+}
+
 ShedSchedule::ShedSchedule(const ShedOptions& options, WallTime start_time) : options_(options) {
   Random random(options.seed, Stream::kSensors);
   const auto draw_time = [&](WallTime time, double rate_hz) {
@@ -112,10 +117,8 @@ ShedSchedule::ShedSchedule(const ShedOptions& options, WallTime start_time) : op
 std::array<ShedActions, kShedSiteCount> ShedSchedule::take_actions(WallTime now) {
   std::array<ShedActions, kShedSiteCount> actions;
   for (std::int64_t feeder = 0; feeder < kFeederCount; ++feeder) {
-    if (const std::int64_t site = feeder / kFeedersPerSite;
-        try_advance(sample_times_.at(feeder), options_.sensor_hz, now)) {
-      actions.at(site).loads.push_back(
-          {site, feeder % kFeedersPerSite, compute_load_kw(options_, feeder, now), now});
+    if (try_advance(sample_times_.at(feeder), options_.sensor_hz, now)) {
+      actions.at(feeder / kFeedersPerSite).loads.push_back(make_load_row(options_, feeder, now));
     }
   }
   for (SiteId site = 0; site < kShedSiteCount; ++site) {

@@ -43,6 +43,8 @@ std::vector<std::string> list_shed_inserts();
 /// Distinct for all feeders.
 std::int64_t get_feeder_cost(std::int64_t feeder);
 std::int64_t compute_load_kw(const ShedOptions& options, std::int64_t feeder, WallTime sampled_at);
+/// Returns a row of the table `feeder_load`.
+Row make_load_row(const ShedOptions& options, std::int64_t feeder, WallTime sampled_at);
 
 /// What the client of one site does at one time.
 struct ShedActions {
