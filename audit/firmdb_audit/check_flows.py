@@ -287,13 +287,15 @@ def check_retries(history: History) -> Iterator[Violation]:
             yield Violation("retry.repeated_key", description)
         elif max((written + reported).values()) > 1:
             yield Violation("retry.wrong_abandonment", description)
-        if site not in complete_sites:
-            continue
-        fired_numbers = [outcome.arguments[2] for outcome in firings[site, episode]]
+        if site in complete_sites:
+            fired_numbers = [outcome.arguments[2] for outcome in firings[site, episode]]
+        else:
+            # The stream's gap can contain the firing of any sample.
+            fired_numbers = [each.number for each in samples[site] if each.episode == episode]
         key_sets = _list_key_sets(history, samples[site], fired_numbers, writes[0][0])
         key_sets = [keys for keys in key_sets if keys.issuperset(written)]
         # The feed can stop before its last episode ends.
-        has_ended = episode < last_episodes[site]
+        has_ended = site in complete_sites and episode < last_episodes[site]
         if not key_sets:
             yield Violation("retry.key_not_fixed", description)
         elif has_ended and not any(keys.issubset(written + reported) for keys in key_sets):

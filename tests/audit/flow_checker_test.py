@@ -141,6 +141,13 @@ class FlowTest(unittest.TestCase):
         self.sheddings.append((0, "c", 0, 1, 1, 6))
         self.assert_violations("retry.key_not_fixed")
 
+    def test_retry_adds_key_at_a_site_whose_stream_has_a_gap(self):
+        self.history.streams[0].missed_count = 1
+        self.outcomes.remove(self.report)
+        self.assert_violations()
+        self.sheddings.append((0, "c", 0, 1, 1, 6))
+        self.assert_violations("retry.key_not_fixed")
+
     def test_earlier_firing_fixes_the_keys_only_after_a_fault(self):
         self.sheddings[:] = [(0, "a", 0, 1, 2, 2), (0, "b", 0, 1, 0, 5)]
         self.add_abandonment("1/1")
