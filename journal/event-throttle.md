@@ -47,6 +47,19 @@ The fourth row is the price of an exemption: fresh readings, and a quarter of th
 On processes, two alternating pairs at 300,000 offered committed 9,900 and 10,200 a second before, with 7,508 and 0 late outcomes, and 33,600 and 28,200 after, with none.
 At 70,000 offered, two runs before had 12,000 and 21,000, and one after had 51,000.
 
+### A rare rule of the storm's criticality
+
+An independent test found that the rank protects only a *more* critical rule. Skipping spares a rule that fires rarely, but the throttle cannot tell its readings from the storm's, because it has not decoded them.
+Trips of criticality 12 that committed, of 50, in a feed of 40,000 matching readings a second (`stress_throttle_delays_rare_trip`; two runs each, at a load average of up to 240):
+
+| Storm | Throttled | Table exempted by a forced wait |
+|---|---|---|
+| Criticality 1 | 50, 50 | Not run |
+| Criticality 12 | 22, 21 | 50, 17 |
+| Criticality 1, and 12 on another table | 26, 41 | 44, 50 |
+
+It is a known issue. Untried: count a reading for the throttle only if it matches every rule of its table's rank. A table with several rules would then lose the throttle's goodput.
+
 ## Readings
 
 I had suspected the 7.5 ms limit of the backlog, as `credits.md` did. The counters showed another cause: the leader returned most rows as early. A sample names its unacknowledged

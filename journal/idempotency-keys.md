@@ -121,3 +121,4 @@ So one of them must lose, and a reported miss can be acted on, while a second sh
 
 One case remains, and docs/rules.md names it: two stages that are both always triggered, each with its own band of the load, while the second one fails from the episode's first firing on. That is the same
 program and history as a check for each site with one site lost. The first stage acts again when the load returns to its band, and the second one's failure is reported.
+A run on processes confirmed that (`rules_banded_stages_repeat_action`). With a condition or a hold-off, the same run acted once.
