@@ -28,3 +28,11 @@ heartbeat confirmed it, and a query missed the commit meanwhile (`client_subscri
 
 A third site can have the commit and not yet the client's slightly later timestamp. It restarts the attempt if its own clock is over 200 ms ahead of the snapshot, and within 1 s
 of the client's timestamp. `SteppedSubscriptionTest` covers the three cases.
+
+An independent test then found two more at a third site (`client_subscription_with_clock_ahead.py`):
+
+- **The clock stays ahead.** Sites adopt a timestamp offset only from 375 ms, so a lead of 204 to 375 ms never becomes acceptable. Home's snapshot follows the heartbeats, and is then only milliseconds
+  behind the commit. A site whose clock leads its site time now restarts the attempt at any gap. Accepting a client's lead of 375 ms was rejected: one more tick adopts an offset, so a client could advance the clocks without bound.
+- **The read waits for the commit.** Only home repeated the test after a wait. The first fix alone therefore still failed one of eight runs.
+
+With both fixes, 12 runs at leads of 250 to 370 ms had no miss. A busy site's own ticks can restart a query until the next heartbeat, and most scans fail while such a lead lasts.

@@ -225,13 +225,6 @@ MonotonicTime ReadService::poll() {
 
 void ReadService::handle_read(std::shared_ptr<PendingRead> pending) {
   site::Read& request = pending->request;
-  if (request.client_timestamp &&
-      site::may_miss_client_commits(context_.log, request.snapshot, *request.client_timestamp))
-      [[unlikely]] {
-    conflicts_.reject_attempt(request.header.id, site::Cause::kSnapshotBelowClient,
-                              request.header.criticality);
-    return;
-  }
   sent_pages_.remove_sent_items(request, context_.node.now.monotonic);
   if (request.items.empty()) {
     return;
@@ -431,6 +424,13 @@ void ReadService::serve_read(const std::shared_ptr<PendingRead>& pending) {
   const bool is_first_step = !pending->paused_read;
   if (!conflicts_.check_active(header) || !conflicts_.check_locks(header) ||
       (is_first_step && !acquire_locks(pending))) {
+    return;
+  }
+  // This follows each wait, because a blocker can commit above the snapshot.
+  if (request.client_timestamp &&
+      site::may_miss_client_commits(context_.log, request.snapshot, *request.client_timestamp))
+      [[unlikely]] {
+    conflicts_.reject_attempt(header.id, Cause::kSnapshotBelowClient, header.criticality);
     return;
   }
   const auto begin_read = [&] {

@@ -3,6 +3,8 @@
 // journal/bugs/client_subscribe_then_read_loses_command.md.
 #pragma once
 
+#include <algorithm>
+
 #include "site/log_writer.h"
 
 namespace firmdb::site {
@@ -18,7 +20,9 @@ inline bool may_miss_client_commits(LogWriter& log, Timestamp snapshot,
   }
   // This shard may have a commit of the stepped site, and not yet the heartbeats that followed it.
   const WallTime clock = log.to_site_time(log.get_clock());
-  return clock > log.to_site_time(snapshot) + kMinStep &&
+  // While that site stays ahead, the snapshot follows its heartbeats, so the gap can be one tick.
+  const bool is_ahead = log.get_clock() > std::max(snapshot, log.get_physical_timestamp());
+  return (is_ahead || clock > log.to_site_time(snapshot) + kMinStep) &&
          clock + kMaxClientLead > log.to_site_time(client_timestamp);
 }
 

@@ -345,11 +345,15 @@ class SteppedSubscriptionTest : public ClientProtocolTest, public testing::WithP
   }
 
   /// Site 0 then hears no other site until query_load(), whose reply precedes the next heartbeat.
-  void step_clock() {
+  void drop_messages_to_site_0() {
     loss_fault_ = cluster.get_world().links.add_fault(
         {.matches = [](const Host& sender, const Host& receiver) {
           return sender.node && receiver.node && sender.location != 0 && receiver.location == 0;
         }});
+  }
+
+  void step_clock() {
+    drop_messages_to_site_0();
     faults.step_clocks(cluster.list_nodes_at(3), GetParam() * 1ms, 20s);
     run_for(20ms);
     clients[3] = &connect_client(3, "admin");
@@ -386,6 +390,24 @@ TEST_P(SteppedSubscriptionTest, QueryHasTheirWritesAtAnotherSite) {
   EXPECT_EQ(query_load(2), Value(std::int64_t{1}));
 }
 
+TEST_P(SteppedSubscriptionTest, QueryHasTheirWritesAtAnotherSiteLongAfterTheStep) {
+  step_clock();
+  restore_links();
+  run_for(2s);
+  // The next heartbeat carries this timestamp to site 0.
+  query_rows(3, "UPDATE feeder SET load_kw = 2 WHERE site = 3 AND id = 1");
+  run_for(60ms);
+  drop_messages_to_site_0();
+  query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site IN (2, 3) AND id = 0");
+  run_for(2ms);
+  cut_site_from_other_sites(cluster, 3);
+  query_rows(3, "UPDATE feeder SET load_kw = 1 WHERE site = 3 AND id = 1");
+  subscribe_to_site(*this, 3);
+  const WallTime started_at = cluster.get_time();
+  EXPECT_EQ(query_load(2), Value(std::int64_t{1}));
+  EXPECT_LT(cluster.get_time() - started_at, 20ms);
+}
+
 TEST_P(SteppedSubscriptionTest, QueryHasTheWriteThatItWaitedForAtItsHome) {
   // Site 0 votes before the step, and site 3 after it.
   const Links::FaultId delay = cluster.get_world().links.add_fault(
@@ -405,6 +427,36 @@ TEST_P(SteppedSubscriptionTest, QueryHasTheWriteThatItWaitedForAtItsHome) {
   subscribe_to_site(*this, 3);
   const Submission reader = submit_sql(0, "SELECT load_kw FROM feeder WHERE site = 0 AND id = 0");
   run_for(2ms);
+  restore_links();
+  EXPECT_THAT(wait_for_answer(reader).result.rows, testing::ElementsAre(Row{std::int64_t{1}}));
+}
+
+TEST_P(SteppedSubscriptionTest, QueryHasTheWriteThatItWaitedForAtAnotherSite) {
+  Links& links = cluster.get_world().links;
+  const auto from_stepped_sites_to = [](SiteId site) {
+    return [site](const Host& sender, const Host& receiver) {
+      return sender.node && receiver.node && (sender.location == 1 || sender.location == 3) &&
+             sender.location != site && receiver.location == site;
+    };
+  };
+  // Site 2 votes before the step, and site 1, whose clock steps too, after it.
+  const Links::FaultId delay =
+      links.add_fault({.matches = from_stepped_sites_to(1), .loss_ratio = 0, .queue_delay = 15ms});
+  const Submission writer =
+      submit_sql(3, "UPDATE feeder SET load_kw = 1 WHERE site IN (1, 2) AND id = 0", {30s});
+  run_until_sent<site::YesVote>(2);
+  run_for(1ms);
+  links.remove_fault(delay);
+  // Site 2 learns the commit after the read has arrived.
+  const Links::FaultId loss = links.add_fault({.matches = from_stepped_sites_to(2)});
+  faults.step_clocks(cluster.list_nodes_at(1), GetParam() * 1ms, 20s);
+  step_clock();
+  ASSERT_THAT(wait_for_answer(writer), is_committed());
+  subscribe_to_site(*this, 3);
+  const Submission reader = submit_sql(0, "SELECT load_kw FROM feeder WHERE site = 2 AND id = 0");
+  run_for(2ms);
+  links.remove_fault(loss);
+  links.add_fault({.matches = from_stepped_sites_to(0)});
   restore_links();
   EXPECT_THAT(wait_for_answer(reader).result.rows, testing::ElementsAre(Row{std::int64_t{1}}));
 }
