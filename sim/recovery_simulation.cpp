@@ -154,6 +154,14 @@ bool RecoverySimulation::run_command(SimulatedEnvironment& environment,
   CompletedRecovery recovery{lost_sites_};
   options.on_report = [&](const recovery::LossReport& report) {
     recovery.report = report;
+    // An incomplete report lacks the `in_doubt` lines that the ledgers have evicted since an
+    // interrupted command printed them.
+    if (!report.is_complete()) {
+      std::ranges::copy(reported_discards_,
+                        std::back_inserter(recovery.report.discarded_transactions));
+    }
+    reported_discards_.insert(report.discarded_transactions.begin(),
+                              report.discarded_transactions.end());
     cluster_.get_world().trace.print_event("{}", format_report(report));
   };
   try {
@@ -180,6 +188,7 @@ bool RecoverySimulation::recover_sites(const std::vector<SourceFactory>& sources
   Random& random = cluster_.get_random();
   const SourceFactory* source = &random.draw_element(sources);
   completed_.reset();
+  reported_discards_.clear();
   for (int late_count = 0; !completed_ && late_count < kMaxLateCommandCount;) {
     const bool is_late =
         cluster_.get_time() > std::max(fault_end_time, injector_.get_repair_time());

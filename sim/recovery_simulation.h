@@ -44,6 +44,8 @@ class RecoverySimulation {
   std::optional<RecoveryChecker> checker_;
   std::set<SiteId> lost_sites_;
   std::optional<CompletedRecovery> completed_;
+  /// The `in_doubt` transactions of every report of this round.
+  std::set<TransactionId> reported_discards_;
   std::string last_refusal_;
   int definition_count_ = 0;
   Counters counters_;
