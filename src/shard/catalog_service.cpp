@@ -129,9 +129,18 @@ std::optional<Error> CatalogService::check_request(const Caller& caller,
   if (was_denied || !caller.role.is_administrator) {
     return caller.make_denial("change the catalog");
   }
+  for (const FailureKey& key : {FailureKey(request.change_id, request.request_id),
+                                FailureKey(request.change_id, std::nullopt)}) {
+    if (const auto failure = failures_.find(key); failure != failures_.end()) {
+      return failure->second;
+    }
+  }
   if (context_.node.now.wall >= request.deadline) {
-    return Error{Reason::kDeadlineMissed,
-                 "the definitions were not applied: the request's timeout has passed"};
+    Error error{Reason::kDeadlineMissed,
+                "the definitions were not applied: the request's timeout has passed"};
+    // After a backward clock step, a copy can arrive before `request.deadline`.
+    remember_failure(request, error, request.request_id);
+    return error;
   }
   return std::nullopt;
 }
@@ -173,9 +182,6 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
   // This follows the test above, because the script may have taken the role's privilege away.
   if (const std::optional<Error> refusal = check_request(caller, request)) {
     return fail(*refusal);
-  }
-  if (const auto failure = failures_.find(request.change_id); failure != failures_.end()) {
-    return fail(failure->second);
   }
   if (request.next_site.value_or(request.writer.site) != request.writer.site) {
     if (const std::optional<Error> error = check_next_site(context_, *request.next_site)) {
@@ -249,13 +255,15 @@ program::CatalogWriter CatalogService::select_next_writer(const protocol::Define
   return site == request.writer.site ? request.writer : program::CatalogWriter{site, version};
 }
 
-void CatalogService::remember_failure(const protocol::Define& request, const Error& error) {
+void CatalogService::remember_failure(const protocol::Define& request, const Error& error,
+                                      std::optional<protocol::RequestId> request_id) {
   const MonotonicTime now = context_.node.now.monotonic;
   while (!failure_expiries_.empty() && failure_expiries_.begin()->first < now) {
     failures_.erase(failure_expiries_.extract(failure_expiries_.begin()).mapped());
   }
-  failures_.emplace(request.change_id, error);
-  failure_expiries_.emplace(now + get_retention(request), request.change_id);
+  const FailureKey key(request.change_id, request_id);
+  failures_.emplace(key, error);
+  failure_expiries_.emplace(now + get_retention(request), key);
 }
 
 state::ScriptRecord CatalogService::make_script_record(const protocol::Define& request) const {

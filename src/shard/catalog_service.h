@@ -60,7 +60,9 @@ class CatalogService {
   void compile_change(const Caller& caller, const protocol::Define& request);
   [[nodiscard]] std::vector<std::string> list_deadline_warnings(
       const sql::EncodedChange& change) const;
-  void remember_failure(const protocol::Define& request, const Error& error);
+  /// Refuses later copies of `request` with `error`: those with `request_id`, or else all.
+  void remember_failure(const protocol::Define& request, const Error& error,
+                        std::optional<protocol::RequestId> request_id = std::nullopt);
   /// `encoded` is the result of `change`, and follows the appended version.
   void start_append(const Caller& caller, const protocol::Define& request, Change& change,
                     const ChangePointer& encoded);
@@ -85,10 +87,12 @@ class CatalogService {
   std::optional<state::CatalogPosition> complete_end_;
   /// Newest last.
   std::deque<Change> changes_;
-  /// By change id, the scripts that did not compile, so that a retransmission cannot succeed.
-  absl::flat_hash_map<std::uint64_t, Error> failures_;
-  /// When each of `failures_` is forgotten, and its change id.
-  absl::btree_multimap<MonotonicTime, std::uint64_t> failure_expiries_;
+  /// A change id, and the request id if the failure does not apply to the client's retries.
+  using FailureKey = std::pair<std::uint64_t, std::optional<protocol::RequestId>>;
+  /// The refused scripts, so that a retransmission cannot succeed.
+  absl::flat_hash_map<FailureKey, Error> failures_;
+  /// When each of `failures_` is forgotten.
+  absl::btree_multimap<MonotonicTime, FailureKey> failure_expiries_;
   /// The argument of the last update_role_version().
   txn::CatalogPointer role_catalog_;
   program::CatalogVersion appended_role_version_ = 0;

@@ -54,6 +54,27 @@ TEST_F(LateRequestTest, FailedScriptStaysFailedAfterManyOthers) {
   EXPECT_THAT(run_sql(0, "SELECT id FROM item"), is_committed());
 }
 
+TEST_F(LateRequestTest, ExpiredScriptStaysRefusedAfterAClockCorrection) {
+  auto envelope = decode_bytes<protocol::Envelope<protocol::Request>>(
+      capture_request<protocol::Define>([&] { define("CREATE ROLE other"); }));
+  ASSERT_TRUE(envelope);
+  auto& request = std::get<protocol::Define>(envelope->body);
+  ++request.change_id;
+  request.script = make_table_definition("item");
+  faults.step_clocks(cluster.list_replicas(0), 8h, 300ms);
+  run_for(50ms);
+  repeat_request(*clients[0], encode_bytes(*envelope));
+  run_for(1s);
+
+  repeat_request(*clients[0], encode_bytes(*envelope));
+  EXPECT_THAT(run_sql(0, "SELECT id FROM item"), testing::Not(is_committed()));
+
+  // The client's retry has the same change id, and a new request id.
+  request.request_id += 1'000;
+  repeat_request(*clients[0], encode_bytes(*envelope));
+  EXPECT_THAT(run_sql(0, "SELECT id FROM item"), is_committed());
+}
+
 TEST_F(LateRequestTest, AnsweredCallDoesNotRunAReplacementThatWrites) {
   const auto define_trip = [&](std::string_view body) {
     define(fmt::format("CREATE OR REPLACE PROCEDURE trip() LANGUAGE plpgsql AS $$ BEGIN {}; END $$",
