@@ -60,6 +60,10 @@ Trips of criticality 12 that committed, of 50, in a feed of 40,000 matching read
 
 It is a known issue. Untried: count a reading for the throttle only if it matches every rule of its table's rank. A table with several rules would then lose the throttle's goodput.
 
+**Rejected by argument:** one quiet rule at the storm's criticality, which is the default case, would turn the throttle off. That is the "Exempt" and "Not throttled" rows above: a quarter of the firings, and none
+for the top class. An exempt table also committed only 17 of 50 trips in one run. A fix must decode a throttled table's publishes and refuse only the rows that match frequent rules alone.
+That changes the replies and the order of a sensor's samples, which is too much for a frozen engine.
+
 ## Readings
 
 I had suspected the 7.5 ms limit of the backlog, as `credits.md` did. The counters showed another cause: the leader returned most rows as early. A sample names its unacknowledged

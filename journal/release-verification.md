@@ -16,7 +16,7 @@ All runs shared 32 cores with other builds and tests, at a load average of 50 to
 | A checkpoint of format 2 left the ledger's start at 0, so a loss report could claim to be complete. | Reading that path | Fixed |
 | A request that a site's recovery ends said "did not reply before the timeout" at once. | A test on 2 CPUs | Fixed |
 | e312732d opened no written data of formats 3 and 4: two released layouts embedded structs that had gained a field. `migration_test` shows it, and had not been run. | The audit | Fixed in 9612f89e |
-| A storm of minor firings with arguments of 100 KB starves its table's readings again. | `stress_skipped_arguments_starve_readings` | Known issue |
+| A storm of minor firings with arguments of 100 KB starves its table's readings again. | `stress_skipped_arguments_starve_readings` | [Fixed](long-arguments.md) |
 
 The last is a regression. In six runs on 9612f89e and 0006773c, 8 to 42% of the readings were accepted and 46 to 80 of 80 trips committed. Three runs of 974354f between them had 83 to 100%
 and every trip, and so did the control. A third of the node's CPU time copies arguments of firings that it has logged instead of skipped.

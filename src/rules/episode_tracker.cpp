@@ -596,6 +596,7 @@ void EpisodeTracker::submit_root(const Rule& rule, SensorFiring root, std::optio
   context_.node.metrics.increment(site::Counter::kRuleFirings);
   ++context_.node.rule_statistics[rule.id].firing_count;
   context_.log.append_record(firing);
+  limiter_.charge_arguments(firing);
   context_.node.work_count +=
       get_home_shard(firing.id) != context_.get_shard() ? kWorkPerHandoff : 0;
   if (firing.episode) {

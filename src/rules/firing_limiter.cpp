@@ -18,6 +18,14 @@ constexpr std::uint64_t kMinWorkLimit = 16;
 constexpr Duration kRarityWindow = std::chrono::milliseconds(100);
 constexpr int kMaxRareFiringsPerRule = 8;
 constexpr int kMaxRareFirings = 1024;
+/// Credits count firings, so they do not bound the log's bytes for arguments of this size.
+constexpr std::size_t kMinLongArgumentBytes = 4096;
+/// One poll logs at most 24 KiB of such arguments, plus one sample's: journal/long-arguments.md.
+constexpr std::size_t kArgumentBytesPerWorkUnit = 256;
+/// The unapplied bytes of the log above which such firings are skipped. It starts where tasks below
+/// the top class stop, and stays under the 2 MiB at which the top class stops.
+constexpr std::size_t kMaxLogBacklogBytes = std::size_t{256} << 10U;
+constexpr std::size_t kLogBacklogBytesPerCriticality = std::size_t{96} << 10U;
 
 }  // namespace
 
@@ -38,6 +46,18 @@ void FiringLimiter::update_backlog(const TableBacklogs& backlog) {
   has_backlog_ = !backlog.empty();
   is_delayed_ = has_backlog_ &&
                 (is_delayed_ || backlog.get_delay(context_.node.now.monotonic) > kMinBacklogDelay);
+  if (!long_argument_rules_.empty() && context_.log.get_unapplied_bytes() == 0) {
+    long_argument_rules_.clear();
+  }
+}
+
+void FiringLimiter::charge_arguments(const state::Firing& firing) {
+  const std::size_t byte_count =
+      firing.description.size() + (firing.contingency ? firing.contingency->description.size() : 0);
+  if (byte_count >= kMinLongArgumentBytes) [[unlikely]] {
+    long_argument_rules_.insert(firing.lineage.root_rule);
+    context_.node.work_count += byte_count / kArgumentBytesPerWorkUnit;
+  }
 }
 
 bool FiringLimiter::is_rare_rule(program::RuleId rule) {
@@ -63,7 +83,11 @@ bool FiringLimiter::try_charge_firing(const program::Rule& rule, const program::
   const MonotonicTime free_at =
       busy_until_[criticality] -
       sched::get_max_wait(rule.constant_deadline.value_or(table.valid_for));
-  if ((free_at > now || admission_.is_rule_overdue(rule.id, criticality)) &&
+  const bool lacks_log_space =
+      long_argument_rules_.contains(rule.id) &&
+      context_.log.get_unapplied_bytes() >
+          kMaxLogBacklogBytes + (criticality * kLogBacklogBytesPerCriticality);
+  if ((free_at > now || lacks_log_space || admission_.is_rule_overdue(rule.id, criticality)) &&
       !is_rare_rule(rule.id)) {
     return false;
   }

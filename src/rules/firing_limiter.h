@@ -2,6 +2,8 @@
 // costs several log records even if it is refused, so one that would get no credit is not made.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "rules/skipped_firings.h"
 #include "rules/table_backlogs.h"
 #include "txn/admission.h"
@@ -45,12 +47,14 @@ class FiringLimiter {
                         std::size_t unapplied_count);
   /// The same for a firing in an open episode, which can store its idempotency keys there.
   bool try_skip_keys(const program::Rule& rule, const program::Datum* cells);
+  /// Accounts for the size of a logged `firing`, which try_skip_firing() does not know.
+  void charge_arguments(const state::Firing& firing);
   /// The caller records their outcomes after each event.
   SkippedFirings& get_skipped_firings() { return skipped_firings_; }
 
  private:
   [[nodiscard]] bool has_long_queue(program::RuleId rule, Criticality criticality) const;
-  /// Returns false if a firing of `rule` would get no credit in time.
+  /// Returns false if a firing of `rule` would get no credit in time, or would fill the log.
   bool try_charge_firing(const program::Rule& rule, const program::Table& table,
                          const program::Datum* cells, Criticality criticality);
   /// `extra_share` is added to the criticality of `rule`.
@@ -73,6 +77,8 @@ class FiringLimiter {
   /// By rule, the firings in excess in the present and the previous window.
   absl::flat_hash_map<program::RuleId, int> firing_counts_;
   absl::flat_hash_map<program::RuleId, int> previous_firing_counts_;
+  /// The rules that have logged long arguments since the log was last fully applied.
+  absl::flat_hash_set<program::RuleId> long_argument_rules_;
   int rare_firing_count_ = 0;
   MonotonicTime window_end_;
   SkippedFirings skipped_firings_;

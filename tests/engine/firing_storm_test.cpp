@@ -256,6 +256,30 @@ TEST_F(FiringStormTest, SkipReportsLongArgumentsAsNull) {
             skips.size());
 }
 
+TEST_F(FiringStormTest, LongArgumentsStarveNoReadingAndNoTrip) {
+  define_procedure("report_text(p_text text)", "");
+  for (int index = 0; index < 4; ++index) {
+    define_rule(fmt::format("long_report{}", index), "WHERE NEW.mw > 0",
+                "report_text(repeat('x', 100000 + NEW.line % 2)), criticality => 0");
+  }
+  expect_readings_and_trips(4, [](int period) { return period % 2 == 0 ? 900 : 0; });
+  EXPECT_GT(get_counter("skipped_firings"), 0);
+}
+
+TEST_F(FiringStormTest, LongArgumentsThatFitAreNotSkipped) {
+  constexpr int kFiringCount = 100;
+  define_procedure("report_text(p_text text)", "");
+  define_rule("long_report", "WHERE NEW.mw > 0",
+              "report_text(repeat('x', 100000 + NEW.line % 2)), criticality => 0");
+  for (int line = 0; line < kFiringCount; line += 10) {
+    publish_sensors(line, 10, 900);
+    run_for(50ms);
+  }
+  run_for(1s);
+  EXPECT_EQ(get_counter("rule_firings"), kFiringCount);
+  EXPECT_EQ(get_counter("skipped_firings"), 0);
+}
+
 class StarvedStormTest : public FiringStormTest {
  public:
   /// One log entry takes longer than the default election timeout.

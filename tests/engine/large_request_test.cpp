@@ -193,6 +193,13 @@ TEST_F(LargeRequestTest, PublishStopsWhenItsFiringsFillTheLog) {
   define(R"(CREATE PROCEDURE ignore_text(payload text) LANGUAGE plpgsql AS $$ BEGIN END $$;
             CREATE RULE amplify AS ON UPDATE TO flow
             DO ALSO SELECT trigger_transaction(ignore_text(repeat('x', 200000))))");
+  // A poll stores few readings with such firings, so those of the first row must fill the log.
+  define("CREATE PROCEDURE fill_log(payload text) LANGUAGE plpgsql AS $$ BEGIN END $$");
+  for (int index = 0; index < 64; ++index) {
+    define(fmt::format(R"(CREATE RULE fill{} AS ON UPDATE TO flow WHERE NEW.line = 0 AND NEW.mw < 2
+        DO ALSO SELECT trigger_transaction(fill_log(repeat('x', 200000)), repeat => 'once'))",
+                       index));
+  }
   std::vector<Row> rows(400);
   for (std::int64_t line = 0; Row & row : rows) {
     row = {0, line++, 1.0, cluster.get_time()};
