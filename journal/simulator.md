@@ -366,6 +366,50 @@ against three of 100,008 at 63e7313, of which 71093090 is untraced.
 | `partitions` 74003484, 74004375 | Three or more cuts around the deciders. Not traced to the end |
 | 73008639, 73029999, 73037044, 73085797 | Several faults each. Not traced |
 
+## The release's 100,000 seeds
+
+Seeds 81000000 to 81099999 ran in interleaved chunks of 100, so each seed has one variant. Fixes landed during the run, and later chunks took the newer build:
+4,800 seeds ran at e312732d, 22,500 at 9612f89e, 6,000 at f9ebb8de, 48,100 at 5ef99db5 and 18,600 at 5ad9d2b3. Earlier seeds were not repeated.
+The variants of each row of [the results](../docs/simulator.md#results) had equal shares. `--sharded-ratio` is 0.25, except for `standard`: 1, and 0 for 81086527.
+A seed took 0.2 (`two_faults`) to 0.7 s (`retries`) of CPU time, measured over 16 seeds of each variant on a loaded host.
+
+### Safety and progress
+
+| Seed | Variant | Check | Cause | State |
+|---|---|---|---|---|
+| 81020234 | `catalog_moves` | `catalog.at_most_once` | All clocks stepped 8 h ahead, and the writer refused a move as expired. A delayed copy arrived after the correction, and the same term applied it. | Fixed at 5ef99db5 |
+| 81025011 | `site_recovery` | `recovery.commit_stands` | An interrupted command listed three commits as `in_doubt`. The sites were erased again 1.2 s later, when a ledger of 0 bytes had evicted them. The last report said that it was incomplete, and the checker saw only that one. | Checker corrected at 77ada3f2 |
+| 81078976 | `site_recovery` | `P1.abort_is_final` | Both witnesses committed a block whose home was cut off. A backup took its row at site 0, and both witnesses' sites were lost. A backup has no outcomes, so the recovery aborted the block at its surviving home. The row stayed, and no line of the report names it. | **Open** |
+| 81018196, 81078179 | `site_recovery` | `progress.definitions`, `progress.commit_after_recovery` | A command surveyed the site, a competitor then recovered it, and the first command fenced it with the next generation. I traced the first seed; the second has the same order of steps. | **Open** |
+
+- **81020234.** The client's retry after a forward step has the same change id, and can have the same deadline. So the writer remembers this refusal by the request id too.
+- **81025011.** Earlier `in_doubt` lines count only if the last report is incomplete, and `recovery.discard_is_true` then checks them.
+- **81078976.** The simulator's backup reads only the lost sites. A whole backup would have waited for this block's intent at its home. By the code it does not wait for a block that writes only at the lost sites, and
+  the home then executes the transaction again; I did not reproduce that. A fix needs the backup to record the commits that it contains, or the report to list such a block and its home to answer `outcome_unknown`.
+- **81018196.** Comparing generations would not help, because the competitor resumed the generation that the first command had seen. A survivor would have to refuse a fence that was planned before the site's admission.
+
+The open bugs have no script yet.
+
+### Time limits
+
+| Cause | Seeds | Evidence |
+|---|---|---|
+| A restarted decider or home waits for a dead neighbor | `standard` 81011757, 81035437, 81065434; `upgrade` 81008415; `wide_sheds` 81042508; `retries` 81055924; `dense_faults` 81098822 | Late locks. Each trace has that wait's echo requests around the deadline. In 81008415 the home then took a lock for a request that had expired while it waited. |
+| A handoff's source fails over near its notice, after other faults | `retries` 81004347, 81082103, 81089182; `membership` 81065232; `standard` 81086527 | 81004347 is traced, and 0.2 ms late. The others are classified by their faults and elections. |
+| A handoff is reported as unknown at the first contact of two sites, without a fault | `standard` 81030817, 81071723; `one_fault` 81078005; `retries` 81089043 | Each handoff is relayed and lacks its home's incarnation, as in [the open bug](bugs/handoff_notice_without_fault.md). |
+| **One fault:** the home's leader is very slow, or pauses repeatedly | `one_fault` 81049121; `retries` 81087599 | `outcome_unknown`. Its successor was elected 15 ms after the deadline. |
+| With `nearest_sites`, a leader hands over just after it has fired an expired child | `standard` 81019344 | Traced. A slow disk preceded the handover. |
+| A participant is cut from both witnesses, and its home has a slow CPU | `partitions` 81093920 | Only the fault list |
+| DDL after a center's loss: the writer's successor begins a new run, and waits 500 ms for that center | `catalog_moves` 81050012 | 1.03 s. I did not find why it began a run. |
+| The same: the client keeps waiting for the lost center's confirmation | `catalog_moves` 81064832, 81079025 | The scripts committed within 50 ms, and returned after 1.8 and 1.3 s. The clients had the Hello interval of 7 s, which may be why. |
+| The same: the client has not heard of the last move | `catalog_moves` 81079950 | With that Hello interval too. It waited for the previous writer, which was the lost center, until its timeout of 10 s. |
+
+### Earlier seeds
+
+At 63c1fa6b, `standard` 7300277 passes, with [its fix](clock-steps.md#a-failover-soon-after-a-restart). `wide_sheds` 367, `dense_faults` 388, `speculative_guards` 1114 and 1866, and `signals` 1594 pass too.
+Their schedules may have changed, so that shows no fix, and they stay untraced. `dense_faults` 251 still fails `P2.notice_in_time`: a handoff's home has no leader, and its source's leader crashes 9 ms after the deadline,
+before its notice. The successor leads only at the time limit, and then first waits for a reply.
+
 ## The variants and checks in detail
 
 ### What a seed draws
