@@ -28,15 +28,13 @@ std::map<NodeId, NodeCpus> plan_node_cpus(const std::vector<NodeId>& nodes, CpuL
       cpus.size() >= shard_count + std::max<std::size_t>(1, follower_count / kMaxFollowersPerCpu);
   const CpuList shared_cpus(cpus.begin() + (has_leader_cpus ? std::ssize(nodes_by_shard) : 0),
                             cpus.end());
-  // A leader with a CPU of its own leaves the shared ones to followers, which mostly sleep.
-  const bool use_send_thread = follower_count <= (has_leader_cpus ? 3 : 2) * shared_cpus.size();
   std::map<NodeId, NodeCpus> plan;
   std::size_t leader_index = 0;
   for (const auto& [shard, replicas] : nodes_by_shard) {
     for (std::size_t index = 0; index < replicas.size(); ++index) {
       NodeCpus& node_cpus =
           plan[replicas[index]] = {.process_cpus = shared_cpus,
-                                   .use_send_thread = use_send_thread,
+                                   .use_send_thread = follower_count <= 2 * shared_cpus.size(),
                                    .shares_cpus = !has_leader_cpus && replicas.size() > 1};
       if (has_leader_cpus) {
         // A shard's replicas get different CPUs, so that one stalled CPU does not stop a majority.

@@ -19,7 +19,7 @@ struct NodeCpus {
   CpuList follower_cpus;
   /// For all other threads.
   CpuList process_cpus;
-  /// False if `process_cpus` are so crowded that a send thread would take followers' time.
+  /// False if `process_cpus` are so crowded that a send thread, and heartbeats with it, would wait.
   bool use_send_thread = true;
   /// True if a leader competes with other nodes for its CPUs, and a successor would too.
   bool shares_cpus = false;

@@ -1,12 +1,11 @@
 // Encrypts and authenticates the data datagrams of one handshake's keys with AES-128-GCM.
 // docs/formats/wire.md specifies the bytes, and journal/record-layer.md says why it uses Nettle.
-// No I/O; one thread at a time uses a RecordCipher.
+// No I/O; one thread at a time uses an instance.
 #pragma once
 
 #include <nettle/gcm.h>
 
 #include <array>
-#include <memory>
 #include <span>
 
 #include "net/endpoint_options.h"
@@ -22,28 +21,6 @@ struct RecordSecret {
 };
 
 enum class RecordStatus : std::uint8_t { kAccepted, kDuplicate, kRejected };
-
-/// The expanded key of one direction. Thread-safe.
-class RecordKey {
- public:
-  explicit RecordKey(const RecordSecret& secret);
-  RecordKey(const RecordKey&) = delete;
-  RecordKey& operator=(const RecordKey&) = delete;
-  ~RecordKey();
-
-  /// Encrypts a record of RecordCipher::write_record() in place, and adds its tag. Call it once.
-  void seal_record(char* record) const;
-  /// Writes `header.plaintext_bytes` to `plaintext`. Returns false if the tag is wrong.
-  bool open_record(const RecordHeader& header, const char* ciphertext, char* plaintext) const;
-
- private:
-  /// Sets the nonce and the additional data.
-  [[nodiscard]] gcm_ctx start_record(const RecordHeader& header) const;
-
-  decltype(RecordSecret::nonce_mask) nonce_mask_;
-  aes128_ctx cipher_{};
-  gcm_key hash_key_{};
-};
 
 class RecordCipher {
  public:
@@ -61,9 +38,6 @@ class RecordCipher {
   /// keys have reached `max_usage`.
   std::size_t encrypt_record(const Envelope& envelope, ByteView plaintext,
                              std::span<char> datagram);
-  /// The same, but `datagram` holds plaintext until get_send_key() has sealed it.
-  std::size_t write_record(const Envelope& envelope, ByteView plaintext, std::span<char> datagram);
-  [[nodiscard]] const std::shared_ptr<const RecordKey>& get_send_key() const { return send_key_; }
   /// Ignores padding after the record. The result refers to `buffer`.
   Decryption decrypt_record(ByteView datagram, std::span<char> buffer);
 
@@ -73,12 +47,25 @@ class RecordCipher {
   }
 
  private:
+  struct Direction {
+    explicit Direction(const RecordSecret& secret);
+    Direction(const Direction&) = delete;
+    Direction& operator=(const Direction&) = delete;
+    ~Direction();
+
+    /// Sets the nonce and the additional data.
+    void start_record(const RecordHeader& header);
+
+    decltype(RecordSecret::nonce_mask) nonce_mask;
+    gcm_aes128_ctx context{};
+  };
+
   KeyUsage max_usage_;
   /// sent_record_count is also the next record's number.
   KeyUsage usage_;
   ReplayWindow replay_window_;
-  std::shared_ptr<const RecordKey> send_key_;
-  RecordKey receive_key_;
+  Direction sender_;
+  Direction receiver_;
 };
 
 }  // namespace firmdb::net

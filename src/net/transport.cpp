@@ -189,7 +189,7 @@ void Transport::handle_record(Peer& peer, SessionKeys& keys, ByteView datagram,
 }
 
 void Transport::flush_peers(MonotonicTime horizon) {
-  if (horizon < get_next_send_time()) {
+  if (horizon < schedule_.get_next_time()) {
     return;
   }
   for (Peer* peer : schedule_.take_due_peers(horizon)) {
@@ -223,22 +223,17 @@ void Transport::send_packet(const Session& session, ByteView packet) {
   const SessionKeys& keys = *session.keys.current;
   const Envelope envelope = context_.make_envelope(DatagramType::kData, keys.id);
   const std::span<char> datagram = context_.socket.reserve_datagram();
-  if (const std::size_t size = keys.cipher->write_record(envelope, packet, datagram)) {
+  if (const std::size_t size = keys.cipher->encrypt_record(envelope, packet, datagram)) {
     const std::size_t padding_bytes =
         session.connection.get_path_mtu().get_padded_bytes(packet.size()) - packet.size();
     std::ranges::fill(datagram.subspan(size, padding_bytes), '\0');
     context_.socket.commit_datagram(session.address, size + padding_bytes,
-                                    session.connection.get_max_run_bytes(),
-                                    keys.cipher->get_send_key());
+                                    session.connection.get_max_run_bytes());
   }
 }
 
-MonotonicTime Transport::get_next_send_time() const {
-  return std::min(schedule_.get_next_time(), context_.socket.get_next_send_time());
-}
-
 MonotonicTime Transport::get_next_time() const {
-  MonotonicTime time = get_next_send_time();
+  MonotonicTime time = schedule_.get_next_time();
   for (const DelayQueue& queue : delay_queues_) {
     time = std::min(time, queue.get_next_time());
   }

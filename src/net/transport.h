@@ -41,7 +41,6 @@ class Transport {
   void handle_record(Peer& peer, SessionKeys& keys, ByteView datagram, MonotonicTime arrived_at);
   void handle_dropped_record(Peer& peer, RecordStatus status);
   void handle_renewal_request(Peer& peer, SessionKeys& keys);
-  [[nodiscard]] MonotonicTime get_next_send_time() const;
   void flush_peer(Peer& peer, MonotonicTime now);
   void send_packet(const Session& session, ByteView packet);
 

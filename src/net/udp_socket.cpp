@@ -70,9 +70,8 @@ std::optional<WallTime> UdpSocket::read_control_messages(msghdr& header, Origin 
 }
 
 void UdpSocket::commit_datagram(const SocketAddress& destination, std::size_t byte_count,
-                                std::size_t max_run_bytes,
-                                const std::shared_ptr<const RecordKey>& key) {
-  output_.commit_datagram(destination, byte_count, max_run_bytes, key);
+                                std::size_t max_run_bytes) {
+  output_.commit_datagram(destination, byte_count, max_run_bytes);
   ++counters_.datagrams_sent;
   counters_.bytes_sent += byte_count;
 }

@@ -34,14 +34,10 @@ class UdpSocket {
 
   /// Returns kMaxDatagramBytes of space for the next datagram of the batch.
   std::span<char> reserve_datagram() { return output_.reserve_datagram(); }
-  /// See SendBatch::add_datagram() for `key`.
   void commit_datagram(const SocketAddress& destination, std::size_t byte_count,
-                       std::size_t max_run_bytes = SIZE_MAX,
-                       const std::shared_ptr<const RecordKey>& key = nullptr);
+                       std::size_t max_run_bytes = SIZE_MAX);
   void send_batch();
-  /// When to call send_batch() again, even without a new datagram.
-  [[nodiscard]] MonotonicTime get_next_send_time() const { return output_.get_next_time(); }
-  /// While true, a helper thread that has a CPU makes the system calls of send_batch().
+  /// While true, a helper thread makes the system calls of send_batch().
   void set_offloaded(bool is_offloaded) { output_.set_offloaded(is_offloaded); }
   /// Sends outside the batch, and counts only an error. Any thread.
   void send_datagram(const SocketAddress& destination, const Envelope& envelope,

@@ -24,10 +24,7 @@ TEST(CpuPlanTest, ReservesACpuForEachLeaderAndSeparatesTheReplicasOfASite) {
   EXPECT_THAT(plan.at({1, 2}).follower_cpus, ElementsAre(5));
 }
 
-TEST(CpuPlanTest, DisablesTheSendThreadIfTooManyFollowersShareEachCpu) {
-  EXPECT_TRUE(
-      plan_node_cpus(list_nodes(3), {0, 1, 2, 3, 4}, std::nullopt).at({0, 0}).use_send_thread);
-  EXPECT_FALSE(plan_node_cpus(list_nodes(3), {0, 1}, std::nullopt).at({0, 0}).use_send_thread);
+TEST(CpuPlanTest, DisablesTheSendThreadIfOverTwoFollowersShareEachCpu) {
   EXPECT_TRUE(plan_node_cpus(list_nodes(2), {0, 1, 2, 3}, std::nullopt).at({0, 0}).use_send_thread);
   EXPECT_FALSE(plan_node_cpus(list_nodes(2), {0, 1, 2}, std::nullopt).at({0, 0}).use_send_thread);
 }
