@@ -226,4 +226,4 @@ and 65% of the lowest class instead of 69%, in one pair on another host. Neither
 **Wrong guess:** I kept the send thread on the strength of its first run. In a pair against 50489420 it raised the lowest class from 76 to 90%, but the top class fell from 100 to 99.94%, with 5 late answers and a p99 of 50 ms instead of 33.
 The same threshold had also switched the thread on in `overload.toml`. That confounds the previous section's row "one wait of 4 ms counts fully" and its second table. With the threshold back at two followers, `overload.toml` had 100 and 99.993%
 of the top class, 20 and 13% of the second and no late answer; the old signal between those runs had 99.995 and 12%. The 18 sites use the thread with either threshold.
-[send-thread.md](send-thread.md) has the thread that replaced it.
+[send-thread.md](send-thread.md) has a later design, which was removed too.

@@ -300,3 +300,213 @@ engine and an older optimization profile. The cost of an action, `make demo`, Po
 
 Both failed runs of `leader_faults`, one of each build, came on a host whose virtual CPUs waited five to ten times as long as in the series above. I kept no
 logs, so I cannot rule out a regression, for example from the speculative relays of b1b6d29.
+
+## Performance before the final runs
+
+    make build
+    build/bin/firmdb-bench run WORKLOAD.toml --runs 1 --seed 401 --report report.json
+
+Other pages cover [separate machines](../docs/multi-machine.md), [PostgreSQL](../docs/benchmark.md#comparison-with-postgresql) and
+[client interfaces](../docs/benchmark.md#interfaces).
+
+### Method
+
+The figures are from 32-vCPU AMD EPYC virtual machines that ran nothing else: 36 node processes on 26 cores,
+default settings, encryption on, and all logs synced to one virtual disk. The workloads are Larkspur Grid's
+reference files, which are not in this repository; `bench/workloads/demo-large.toml` is a shorter storm. `storm`
+offers 50,000 actions/s, 200,000 readings/s and 30,000 checks/s.
+
+The current figures name their commits. All later sections describe 825fe29 or shortly
+before, unless they name another commit. Their other workloads, capacity and CPU time for one more action were not measured again.
+
+**No run on this page had a safety violation.** The other results depend on the host: the same build's capacity has varied by
+a third within minutes, and by a factor of two between hosts.
+
+- Shares are of eligible work in the storm phases, from the top class down.
+- Latency is from the reading to the commit of direct top-class actions.
+- "Late" counts answers and lock releases after deadline + 20 ms, each of which fails a run.
+- A parent runs at [its most critical descendant's criticality](../docs/benchmark.md).
+
+### Current figures
+
+Shares are of all offered work, and a cell has the worst of its runs. The builds are from 038edb19 to 91db2c38, with an outdated optimization profile, and some ran with up to 3% of steal.
+Most rows have too few runs to compare builds. The journal has [where the time goes](time-table.md).
+
+| Workload | Runs passed | On time, % | Top p99, ms | Late | Server cores |
+|---|---|---|---|---|---|
+| storm | 3 of 4 | 99.993 / 99.9 / 99.9 / 100 | 35.1 | 4 | 9.6 |
+| storm with `update-rule`, `threshold-rule` and `select-case` | 1 each | 99.998 / 99.9 / 99.9 / 99.9 | 35.4 | 0 | 9.9 |
+| storm while a site goes to five replicas and back, or moves one | 1 each | 100 | 28.4 | 0 | |
+| leader_faults | 1 | 100 / 99.9 / 99.9 / 100 | 29.0 | 0 | 9.7 |
+| split_cascade | 1 | 68.8, with the work that needs a lost site | 29.6 | 0 | 9.4 |
+| lossy_wan | 2 | 99.582 / 98.8 / 99.8 / 99.9 | 55.5 | 0 | 10.0 |
+| short_deadlines | 1 | 100 / 100 / 100 / 100 | 25.9 | 0 | 10.7 |
+| noisy_hosts | 1 | 99.993 / 99.9 / 99.9 / 99.9 | 47.3 | 0 | 9.6 |
+| national_phasors | 1 | 100 / 100 / 100 / 100 | 34.5 | 0 | 13.0 |
+| hub at 100,000 actions/s, `--shards 1=8 --shard-keys` | 1 | 100 / 100 / 100 / 100 | 28.6 | 0 | 12.5 |
+| The same at 175,000 | 0 of 1 | 100 / 100 / 99.9 / 96.8 | 32.9 | 0 | 14.7 |
+| contended_hosts | 0 of 2 | 99.795 / 99.5 / 99.6 / 99.2 | 76.3 | 12 | 10.5 |
+| three_centers | 0 of 4 | 85.0, with the work that needs the lost center | Infinite | 0 | 11.0 |
+| overload | 0 of 4 | 99.377 / 10.4 / 0.37 / 0.26 | 108 | 43 | 8.6 |
+
+- `contended_hosts` freezes every node now and then, and those of four sites a quarter of the time. Its goal is 99.9%. `short_deadlines` gives the top class 30 ms.
+- `overload` offers eight times the storm on 12 cores, and its goal for the second class is 50%. On shared CPUs, the lower classes get [few credits](../docs/scheduling.md#credits).
+  Its other three runs had at least 99.99% of the top class, and no late answer. The rows of `overload` and `contended_hosts` count only runs with today's credit policy.
+
+### Large and live transactions, and operations
+
+At 9ca6e28 or up to an hour before, with an outdated optimization profile. No run had a safety violation.
+
+| Case | Runs | Result |
+|---|---|---|
+| `firmdb-bench shed`: read 60 live sensors, then write | 1 for each of three cases | 1,000 of 1,000 commit, with a p99 of 67 to 85 ms |
+| storm with `--variant wide-shed`: 20,004 rows on 12 sites | 2 | 79 of 80 reach the actuator within 150 ms; the top class has 100% |
+| storm during an upgrade, a revert and the finalization | 1 | 99.966% of the top class, with 75 late answers |
+| storm while site 0 is destroyed and recovered from a backup | 1 | It serves 1.3 s after its nodes start; the run passes |
+| `capacity` at an even 200,000/s on 18 sites that share their CPUs | 2 | 100 / 99.4 / 86.6 / 45.6% in the worse one, which had 1.2% of steal |
+
+### Overload
+
+In one run of [`firmdb-bench overload`](../docs/benchmark.md#overload) at 9ca6e28, 22 of 30 steps passed. All trips were on time, except in `clients` at twice its peak (99.72%).
+These rows missed their goodput, and the other 11 kept 81 to 131%:
+
+| Row | Peak a second | Goodput at 2 and 10 times that, % | At 10 times |
+|---|---|---|---|
+| `readings` | 561,000 | 73, 51 | |
+| `sensors` | 326,000 | 70, 68 | |
+| `firings` | 74,000 | 54, 18 | 4,194 late outcomes |
+| `expiries` | 38,000 | 102, 21 | Recovery in 1.8 s |
+
+### Reference workloads at 825fe29
+
+Each figure is the worst of three runs with different seeds. The host was moderately contended: the virtual CPUs waited 74 to 188 s in total for the host's during
+each series of 12 minutes.
+
+| Workload | Runs passed | On time, % | Checks, % | Top p99, ms | Late |
+|---|---|---|---|---|---|
+| storm | 3 | 100 / 100 / 100 / 100 | 100 | 27.3 | 0 |
+| leader_faults | 2 | 97.708 / 96.81 / 96 / 93.1 | 94.1 | Infinite | 460 |
+| tight_guards | 3 | 99.995 / 99.99 / 99.9 / 99.9 | 100 | 35 | 0 |
+| hot_keys | 2 | 99.078 / 98.21 / 98.2 / 92.7 | 90 | 127 | 82 |
+| site_pause | 3 | 100 / 100 / 100 / 100 | 100 | 29 | 0 |
+| noisy_hosts | 2 | 99.956 / 99.89 / 99.7 / 98.9 | 99.1 | 56.9 | 0 |
+| lossy_wan | 3 | 99.989 / 99.95 / 99.9 / 99.9 | 100 | 53.9 | 0 |
+| partial_partition | 3 | 99.987 / 99.99 / 99.9 / 99.9 | 100 | 36.1 | 0 |
+| split_cascade | 3 | 100 / 100 / 99.9 / 99.9 | 99.9 | 29.7 | 0 |
+| simultaneous_burst | 2 | 100 / 99.98 / 99.9 / 75.9 | 98.5 | 53.1 | 0 |
+| phasor_replay | 0 | 100 / 99.99 / 99.9 / 99.9 | 99.8 | 42.5 | 0 |
+| overload | 0 | 98.599 / 22.5 / 1.5 / 0.5 | 3.2 | Infinite | 859 |
+| storm, 8 cores | 0 | 99.991 / 99.91 / 99.8 / 84.2 | 26.7 | 49.3 | 0 |
+| leader_faults, 5 replicas | 2 | 98.538 / 98.55 / 99.1 / 93.7 | 90.9 | Infinite | 4 |
+| simultaneous_burst, 5 replicas | 0 | 99.747 / 98.19 / 75.6 / 35.8 | 94.6 | 78.8 | 0 |
+| leader_faults at 200,000 actions/s | 0 | 99.741 / 98.92 / 93 / 48 | 58.7 | 57.9 | 147 |
+
+- The storm took 8.8 to 9.2 server cores. Its top-class p99 was 11.0 to 12.7 ms above the network floor.
+- A leader's failure stopped its site's commits for at most 19 ms, 49 ms with five replicas, and 32 ms at 200,000 actions/s. That rate adds `--storm-scale 4 --set 'triggers.fanout=[8,14]'`.
+- `leader_faults` and `hot_keys` each failed one run, whose cause is unknown. Their other runs had at least 99.996% of the top class and no late answer.
+- The runs of `phasor_replay` are all [void](../docs/benchmark.md).
+- Longer round trips and `nearest_sites` need [longer deadlines](../docs/transactions.md#deadlines-and-the-control-point)
+  than these workloads' shortest.
+
+### Capacity at 825fe29
+
+`capacity` starts two thirds of its actions at three sites, and `one_site_storm` all at one. The limit is those sites' leader threads, which
+[shed the lower classes](../docs/overload.md) when they saturate. `--storm-scale` sets the rate, and `bench/plots/plot_load_sweep.py` runs a whole sweep.
+
+| Workload | Runs passed | On time, % | Checks, % | Top p99, ms | Late |
+|---|---|---|---|---|---|
+| capacity at 112,000 actions/s | 3 | 100 / 100 / 100 / 100 | 100 | 28.4 | 0 |
+| capacity at 144,000 | 1 | 99.044 / 97.28 / 92.3 / 83.9 | 84.6 | 151 | 271 |
+| capacity at 320,000 | 0 | 99.998 / 99.13 / 48.7 / 11.4 | 51.8 | 42.9 | 0 |
+| one_site_storm at 40,000 | 3 | 100 / 100 / 99.9 / 100 | 100 | 29.3 | 0 |
+| one_site_storm at 100,000 | 0 | 99.992 / 99.98 / 87.4 / 10.5 | 79.4 | 41.2 | 0 |
+
+The highest sustainable rate of 825fe29 is therefore between 112,000 and 144,000 actions/s, and at least 40,000 at one site.
+
+Ten runs of `make demo` met all their on-time and latency limits, with no violation.
+
+### Earlier releases
+
+The [journal](measurement-history.md) has further builds. These runs of 5550092, with the same benchmark, alternated with those of 825fe29 in the two sections above. Its storm took 11.2 to 11.5 cores.
+
+| Workload | Runs passed | On time, % | Checks, % | Top p99, ms | Late |
+|---|---|---|---|---|---|
+| storm | 3 | 100 / 99.99 / 100 / 100 | 99.7 | 42 | 0 |
+| leader_faults | 2 | 99.001 / 99.35 / 98.9 / 95.4 | 96.7 | 141 | 30 |
+| capacity at 112,000 | 0 | 96.496 / 96.77 / 88.5 / 36.4 | 56.7 | Infinite | 140 |
+| one_site_storm at 40,000 | 0 | 95.578 / 93.54 / 84.4 / 55.8 | 81.5 | Infinite | 240 |
+
+On another host, three runs of 5865d92, with its own benchmark, alternated with three more of 825fe29. The virtual CPUs waited
+4 to 106 s during each of its series, and at most 6 s during those of 825fe29.
+
+| Release | Workload | Runs passed | On time, % | Top p99, ms | Late | Server cores |
+|---|---|---|---|---|---|---|
+| 5865d92 | storm | 0 | 98.215 / 96.57 / 86.6 / 49.5 | Infinite | 162 | 20.0 |
+| | leader_faults | 0 | 98.678 / 96.68 / 87.3 / 54.3 | Infinite | 421 | 20.0 |
+| 825fe29 | storm | 3 | 100 / 100 / 100 / 100 | 27.4 | 0 | 9.4 |
+| | leader_faults | 3 | 99.996 / 99.99 / 100 / 100 | 31.3 | 0 | 9.5 |
+
+### CPU time for each action
+
+`firmdb-bench cost capacity.toml` divides the servers' added CPU time between 10,000 and 80,000 actions/s by the
+added actions. These are the ranges of three alternating runs. They precede [rollback detection](../docs/commit-protocol.md#rollback-detection), as do
+the figures for `make demo`, PostgreSQL and the interfaces.
+
+| | 5550092 | Shortly before 825fe29 |
+|---|---|---|
+| One more action, us | 58 to 61 | 42 to 45 |
+| Cores at 10,000 actions/s | 9.6 to 10.2 | 7.3 to 8.0 |
+
+## Separate machines before the final runs
+
+FirmDB has run with up to 288 nodes on 96 virtual machines. No run on this page violated atomicity, durability,
+serializability, freshness, causality or lock release. **None met its timing goals.** [Installation](../docs/installation.md) says how to set up a cluster.
+
+### Method
+
+    firmdb-bench deploy growth.toml --hosts "$(seq -s, -f host%g 0 95)" --emulate-network --lan-rtt-ms 2 \
+        --clock-tolerance-ms 1 --output results
+
+The 96-site runs used the [two steps](../docs/benchmark.md#with-another-scheduler) of that command. The others used
+[generators on a running cluster](../docs/benchmark.md#a-running-cluster). `storm.toml` and `growth.toml` are Larkspur Grid's
+reference workloads, which are not in this repository.
+
+- The machines share AMD EPYC hosts with other tenants. Kernels and tunables have their defaults, `chronyd` runs, and no machine was selected or replaced.
+- Traffic passes through user-space tunnels on the same CPUs, with a 60,000-byte MTU and a round trip of 2 to 3 ms. Link emulation adds the rest of the workload's delays.
+- **The hosts were contended.** The generators' send lag was 6 to 39 ms at p99.9, and over 5 ms voids a run.
+- Shares are of eligible work in the storm phases, from the top class down. A late answer comes after deadline + 20 ms.
+
+### 96 sites
+
+These runs are of commit d30b1e2. Each machine has 6 CPUs (the first has 8), one site's three replicas and its generator. The load also has 2,000,000 readings and 300,000 checks a second.
+Steal is the CPU time that the hypervisors withheld at the peak, while the machines used 186 to 218 cores.
+
+| Actions/s | On time, % | Checks, % | Top median, ms | Leader changes | Late answers | Server cores | Steal, cores |
+|---|---|---|---|---|---|---|---|
+| Required | 99.9 / 99.9 / 99 / 99 | 99 | | | 0 | At most 384 | |
+| 500,000 | 84.2 / 76.8 / 66.6 / 52.8 | 77.3 | 52 | 183 | 17,218 | 94 | 123 |
+| 500,000 | 81.5 / 71.7 / 60.7 / 47.3 | 77.9 | 56 | 189 | 14,876 | 93 | 126 |
+| 500,000 | 76.3 / 68.3 / 59.6 / 44.2 | 72.4 | 57 | 160 | 40,867 | 94 | 117 |
+| 200,000 | 74.0 / 72.5 / 70.2 / 62.6 | 81.2 | 63 | 154 | 12,682 | 85 | 142 |
+| 1,000,000, with `triggers.fanout=[4,10]` | 75.9 / 52.9 / 35.7 / 25.1 | 61.1 | 68 | 218 | 28,506 | 99 | 130 |
+
+The top class's share does not follow the rate, so these runs do not show the engine's capacity. An action needs three or four machines and a witness, and misses
+its deadline if one of them stalls. The [journal](growth.md) has a run with 98.3% on less contended machines.
+
+### Maintenance and power loss
+
+Each of 36 nodes has its own 4-CPU machine, so replicas are 2 to 3 ms apart instead of the workload's 0.2. Four more machines generate `storm.toml`, with its peak of
+50,000 actions/s extended to 19 s. Each row is one run with over 2 million checked transactions.
+
+| At the peak | On time, % | Checks, % | Top p99, ms | Late answers |
+|---|---|---|---|---|
+| Required | 99.99 / 99.9 / 99 / 99 | 99 | 45 | 0 |
+| No fault | 99.83 / 99.81 / 99.7 / 98.5 | 98.0 | 65 | 4 |
+| Rolling restart: SIGTERM to one node every 0.5 s | 98.56 / 98.95 / 99.7 / 99.7 | 99.2 | Infinite | 134 |
+| Node 5.0 is killed, and starts 1 s later on another machine with an empty disk | 99.28 / 99.38 / 99.7 / 99.5 | 99.4 | 98 | 229 |
+| Every node loses power and its unsynced writes, and restarts 1 s later | 99.53 / 99.57 / 99.7 / 99.0 | 98.8 | 87 | 499 |
+
+After the power loss, every site committed again within 2.6 s, and no acknowledged commit was lost. That row's shares omit 12 s around the outage.
+Of all offered top-class actions, 87.4% were on time.
+
+No long run has checked memory growth. The [journal](soak.md) has 30 minutes of an earlier engine.

@@ -75,6 +75,17 @@ No answer was late. **The goal is missed,** and in the two quiet pairs the top c
 The last row is noisy: it once had 80.6% without these changes. The spacing of clients' datagrams is the likely cause, because it delays a client's critical requests too, so it is only in
 `experiments/transport/client_spacing.patch`. **That cause is not verified, and every "after" figure here includes the spacing.** The send thread without it has no run on a quiet machine.
 
+## Removed
+
+The spacing was not the cause. Without it, at 413f9ef0, the `clients` row still lost trips, and the short hub's gain did not hold at full length.
+
+| Build | `clients`: trips at 2 and 10 times, % | Late | Peak a second | Full-length hub: lowest class, %; cores |
+|---|---|---|---|---|
+| With this thread, three runs | 83, 76; 91, 97; 80, 78 | 49 to 106 a run | 119,000 to 184,000 | 67.6, 47.8, 78.1; 16.3 to 16.6 |
+| Without it, three runs on another host | 99.2, 99.9; 86.6, 94.1; 99.4, 100 | 0, 9, 0 | 200,000 to 217,000 | 72.4 in one run; 14.8 |
+
+The top class comes first, so the thread is now `experiments/transport/reclaiming_send_thread.patch`. Why it delays trips under a flood of clients is not traced. Without it, the steps under 99.5% but one had an election.
+
 ## What stands in the way
 
 **The machine is nearly full.** At the peak, with the first version, the shards' threads used 17.6 cores, the send threads 1.7 and the storage threads 0.5, without the kernel's I/O workers. The 12 CPUs that 26 followers

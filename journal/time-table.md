@@ -180,3 +180,42 @@ The last sites (8, 3 and 0) waited for others; their threads were at most 45% bu
 
 1. In which stage, and for which reason, does `growth` miss 7 to 10% of its top class? The last reports were lost, and one machine cannot run that load. One cluster of 96 machines answers it before the last changes.
 2. After the last change: what do `storm` on 36 machines and `growth` on 96 reach beside the bare commit, what does the power loss of a hot site's leader cost, and at which load does the storm fail?
+
+## The release at full size
+
+The first `growth` column is 0006773c, and answers the first question. The others are 413f9ef0, on two further clusters. All runs are void for send lag, and none had a violation other than late answers and locks.
+Times are p50 / p99 in ms. The limit is the bare commit with two log writes, measured during the same run.
+
+| Stage | `storm`, first | `storm`, second | `growth` at 0006773c | `growth`, first | `growth`, second |
+|---|---|---|---|---|---|
+| Reading to check | 3.8 / 25 | 3.1 / 14 | 2.0 / 6 | 2.4 / 45 | 2.3 / 65 |
+| Votes | 19.0 / 65 | 15.5 / 35 | 15.8 / 80 | 27.6 / 122 | 28.5 / 131 |
+| Witness | 9.6 / 21 | 8.9 / 15 | 9.3 / 23 | 12.0 / 52 | 11.6 / 55 |
+| Home's log, and the answer | 9.0 / 58 | 5.7 / 29 | 3.7 / 17 | 5.1 / 41 | 4.7 / 44 |
+| Total | 44.7 / missed | 34.3 / 92 | 33.2 / missed | 59.3 / missed | 61.8 / missed |
+| **Limit** | 27.4 / 100 | 28.6 / 109 | 18.7 / 167 | 31.9 / 326 | 32.2 / 163 |
+| On time, % | 96.91 | 99.53 | 93.46 | 79.42 | 77.78 |
+| **Its limit, %** | 99.32 | 98.95 | 98.32 | 95.41 | 96.75 |
+| Misses over the limit's | 4.5 | 0.45 | 3.9 | 4.5 | 6.8 |
+
+| Leaders' main thread, %: median / 90% / last | `storm`, first | `storm`, second | `growth` at 0006773c | `growth`, first | `growth`, second |
+|---|---|---|---|---|---|
+| Computing and receiving | 35 / 63 / 82 | 36 / 62 / 70 | 43 / 87 / 90 | 48 / 79 / 86 | 48 / 76 / 86 |
+| Sending | 10 / 11 / 12 | 10 / 12 / 12 | 18 / 20 / 21 | 17 / 21 / 23 | 18 / 21 / 22 |
+| Waiting for a message or timer | 54 / 60 / 71 | 49 / 71 / 74 | 38 / 50 / 74 | 33 / 59 / 83 | 32 / 59 / 83 |
+| Of all that, queued for a CPU | 7 / 9 / 10 | 7 / 11 / 11 | 8 / 12 / 22 | 12 / 19 / 24 | 12 / 21 / 24 |
+| Of all that, stalled | 3 / 9 / 10 | 2 / 7 / 8 | 4 / 12 / 46 | 14 / 39 / 49 | 12 / 38 / 50 |
+| Beside it, a log write in flight | 50 / 60 / 62 | 40 / 56 / 56 | 13 / 62 / 84 | 57 / 80 / 87 | 52 / 80 / 84 |
+| A site's top class, p50 in ms | 40 / 54 / 55 | 31 / 37 / 40 | 25 / 40 / missed | 50 / 141 / missed | 53 / 130 / missed |
+
+**Why the last were last: slower machines.** The three last sites of each final `growth` run stalled 27 to 49% of the time. The median leader stalled three times as much as at 0006773c, so the fall from 93 to 78% does not compare the builds.
+Nor do these runs show a gain from the [shorter reserve](reserve-under-stalls.md): the misses are 4.5 and 6.8 times the limit's, against 3.9 before it and 76 at 974354f, whose limit had no log writes. Late commits rose from 3% of the top class's misses to 9%.
+The typical action is within twice the limit in every column.
+
+| `storm` on the same 36 machines | Top class, % | Limit, % | What happened |
+|---|---|---|---|
+| A hot site's leader loses power | 71.5 | 92.9 | The benchmark's fault drops the node's unsynced writes. The site's commits stopped for 724 ms. Its two other replicas' machines had 50 and 54 s of steal, and one was lagging just after the fault. Site 6, without a fault, missed as many |
+| 100,000 actions/s | 76.9 | 99.86 | Only 420 of 115,778 were aborted or refused. 26,353 were answered late, by up to 2.3 s, and 95% of the misses were at the three sites of one generator, whose machine had 102 s of steal |
+| 200,000 actions/s | 78.7 | 81.3 | The busiest leader computed 91% of the time, and the two lower classes had 25 and 12% |
+
+**The limit is first the path of outcomes to a stalled client, and then the hot leaders' threads.** I did not establish whether the backlog was in the generator or in the site's stream to it. The bare commit has no client, so it does not bound that stage.
