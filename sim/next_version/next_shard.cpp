@@ -83,6 +83,8 @@ class NextShard final : public shard::Shard, private Network {
  private:
   shard::ShardOptions extend_options(shard::ShardOptions options) {
     options.versions = kNextVersions;
+    // The simulator also starts a new cluster with both builds.
+    options.new_cluster_version = kNextVersions.min;
     options.extension.encode_records = std::bind_front(&NextShard::encode_records, this);
     if (options.extension.apply_record == nullptr) {
       options.extension.apply_record = apply_next_record;

@@ -7,7 +7,7 @@
 
 namespace firmdb::sim {
 
-inline constexpr VersionRange kNextVersions{kFirstClusterVersion, kFirstClusterVersion + 1};
+inline constexpr VersionRange kNextVersions{kClusterVersion8, kClusterVersion8 + 1};
 
 /// As ShardOptions::extension.apply_record, it makes a replica diverge.
 void skip_next_record(state::ShardState& state, ByteReader& reader);

@@ -3,6 +3,6 @@
 
 namespace firmdb {
 
-VersionRange get_build_versions() { return {.min = 7, .max = 7}; }
+VersionRange get_build_versions() { return {.min = 7, .max = 8}; }
 
 }  // namespace firmdb

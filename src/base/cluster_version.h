@@ -10,6 +10,8 @@ using ClusterVersion = std::uint8_t;
 
 /// That of a log or a data directory that names none.
 inline constexpr ClusterVersion kFirstClusterVersion = 7;
+/// A shard uses its records, messages and appliers once `ShardState::version.active` reaches it.
+inline constexpr ClusterVersion kClusterVersion8 = 8;
 
 /// Includes `min` and `max`.
 struct VersionRange {

@@ -229,6 +229,7 @@ void CatalogService::start_append(const Caller& caller, const protocol::Define& 
   if (!context_.node.shard_counts.empty()) {
     std::ranges::copy(encoded->shard_warnings, std::back_inserter(change.warnings));
   }
+  activate_version(get_definition_version());
   appended_version_ = encoded->version;
   if (encoded->is_complete) {
     appended_end_ = {encoded->version, 0};
@@ -368,7 +369,11 @@ void CatalogService::request_chunk(ShardId shard) {
 
 void CatalogService::handle_request(ShardId sender, const site::CatalogRequest& request) {
   if (const auto chunk = context_.state.catalog.read_chunk(request.end)) {
-    context_.router.send_message(sender, *chunk,
+    const ClusterVersion version = context_.state.version.active;
+    context_.router.send_message(sender,
+                                 version >= kClusterVersion8
+                                     ? site::Message(site::VersionedCatalogChunk{version, *chunk})
+                                     : site::Message(*chunk),
                                  {.lifetime = 2s,
                                   .extension = LifetimeExtension::kOnceStarted,
                                   .deduplication_key = kContentKey});
@@ -390,6 +395,24 @@ void CatalogService::handle_chunk(ShardId sender, const state::CatalogChunk& chu
     next_request_at_ = MonotonicTime::max();
     context_.log.run_after({.entry_count = context_.log.get_appended_entry_count()},
                            [this, sender] { request_chunk(sender); });
+  }
+}
+
+// Invariant: the sender's version is active only if every shard has accepted it, or if the cluster
+// has had it since its first definitions.
+void CatalogService::handle_chunk(ShardId sender, const site::VersionedCatalogChunk& message) {
+  activate_version(message.version);
+  handle_chunk(sender, message.chunk);
+}
+
+ClusterVersion CatalogService::get_definition_version() const {
+  const ClusterVersion active = context_.state.version.active;
+  return appended_version_ == 0 ? std::max(active, quorum_.select_version()) : active;
+}
+
+void CatalogService::activate_version(ClusterVersion version) {
+  if (version > context_.state.version.active) [[unlikely]] {
+    context_.log.append_record(state::VersionRecord{version, version});
   }
 }
 

@@ -36,6 +36,9 @@ class CatalogService {
   void handle_announcement(ShardId sender, program::CatalogVersion version);
   void handle_request(ShardId sender, const site::CatalogRequest& request);
   void handle_chunk(ShardId sender, const state::CatalogChunk& chunk);
+  void handle_chunk(ShardId sender, const site::VersionedCatalogChunk& message);
+  /// The cluster version under which the next definitions take effect.
+  [[nodiscard]] ClusterVersion get_definition_version() const;
   /// A version whose source is lost may never be completed, and another may take its positions.
   void discard_partial_copy();
   [[nodiscard]] program::CatalogVersion get_appended_version() const { return appended_version_; }
@@ -74,6 +77,7 @@ class CatalogService {
   void append_change(const ChangePointer& change, const state::ScriptRecord& script,
                      program::CatalogWriter next_writer, std::size_t offset);
   void append_chunk(const state::CatalogChunk& chunk);
+  void activate_version(ClusterVersion version);
   void request_chunk(ShardId shard);
 
   site::LeaderContext& context_;

@@ -211,6 +211,7 @@ void Leader::handle_site_message(ShardId sender, site::Message& message) {
           [&](site::UnchangedSlots& body) { unchanged_slots_.handle_entries(sender, body); },
           [&](site::UnchangedSlotsLogged& body) { unchanged_slots_.handle_logged(sender, body); },
           [&](site::CatalogRequest& body) { catalog_service_.handle_request(sender, body); },
+          [&](site::VersionedCatalogChunk& body) { catalog_service_.handle_chunk(sender, body); },
           [&](state::CatalogChunk& body) { catalog_service_.handle_chunk(sender, body); }),
       message);
 }

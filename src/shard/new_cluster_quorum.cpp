@@ -45,4 +45,18 @@ std::optional<Error> NewClusterQuorum::find_refusal() const {
                            sites.size())};
 }
 
+ClusterVersion NewClusterQuorum::select_version() const {
+  const site::NodeContext& node = context_.node;
+  ClusterVersion version = node.new_cluster_version;
+  for (const ShardId shard : node.topology.list_shards()) {
+    for (const ReplicaIndex replica : node.topology[shard].get_replicas()) {
+      if (const std::optional<SessionVersion> session =
+              node.network.get_session_version(to_peer_id(make_node_id(shard, replica)))) {
+        version = std::min(version, session->peer_max_version);
+      }
+    }
+  }
+  return version;
+}
+
 }  // namespace firmdb::shard

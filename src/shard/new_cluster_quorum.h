@@ -19,6 +19,8 @@ class NewClusterQuorum {
   void add_joined_sites(std::span<const SiteId> sites);
   /// Returns the error for the first definitions while fewer than half of the sites have joined.
   [[nodiscard]] std::optional<Error> find_refusal() const;
+  /// The version for the first definitions: the build's latest, unless a connected node lacks it.
+  [[nodiscard]] ClusterVersion select_version() const;
 
  private:
   [[nodiscard]] bool is_collecting() const;

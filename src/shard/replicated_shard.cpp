@@ -51,6 +51,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       accepts_unverified_files_(options.accepts_unverified_files),
       is_added_at_upgrade_(options.is_added_at_upgrade) {
   node_.boot_id = std::move(options.boot_id);
+  node_.new_cluster_version = options.new_cluster_version;
   attach_state();
   adopt_voters();
 }

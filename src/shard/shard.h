@@ -47,6 +47,9 @@ struct ShardOptions {
   /// their sum near 500 a second.
   Duration hello_interval_per_client = std::chrono::milliseconds(2);
   VersionRange versions = get_build_versions();
+  /// What a cluster activates with its first definitions. Tests lower it to model one whose upgrade
+  /// is not finalized.
+  ClusterVersion new_cluster_version = get_build_versions().max;
   RecordExtension extension;
 };
 

@@ -404,6 +404,14 @@ struct CatalogRequest {
   state::CatalogPosition end;
 };
 
+/// Replaces a state::CatalogChunk from version 8 on. The receiver activates `version` before it
+/// logs the chunk, so no shard of a new cluster has definitions under an earlier version.
+struct VersionedCatalogChunk {
+  /// The sender's active one.
+  ClusterVersion version = kClusterVersion8;
+  state::CatalogChunk chunk;
+};
+
 /// A copy of a message, which the receiver forwards unless it is the destination.
 struct Relayed {
   NodeId source;
@@ -443,13 +451,16 @@ struct UnchangedSlotsLogged {
   state::LedgerPosition end;
 };
 
+/// An alternative's index is its tag. Those after UnchangedSlotsLogged need version 8.
 using Message =
     std::variant<Heartbeat, ReadBatch<Read>, ReadBatch<ReadReply>, AwaitReading, Prepare, YesVote,
                  Rejection, ReadBatch<Validate>, ReadBatch<Validated>, Resolve, Resolved, Inquire,
                  Unlock, BallotMessage, Recover, Handoff, HandoffLogged, CatalogRequest,
                  state::CatalogChunk, Relayed, ArmingRequest, state::ArmingPage, HandoffRelease,
                  ArmingReply, state::Watermark, Returned, LockTimestamp, TimestampLocked,
-                 LockedPrepare, UnchangedSlots, UnchangedSlotsLogged>;
+                 LockedPrepare, UnchangedSlots, UnchangedSlotsLogged,  //
+                 VersionedCatalogChunk                                 //
+                 >;
 
 struct Envelope {
   Channel channel = Channel::kSite;

@@ -64,6 +64,8 @@ struct NodeContext {
   NeighborClocks neighbor_clocks;
   /// See ShardOptions::boot_id.
   std::string boot_id;
+  /// See ShardOptions::new_cluster_version.
+  ClusterVersion new_cluster_version = kFirstClusterVersion;
   /// By other replica of this site: its boot id, and how far its monotonic clock is behind this
   /// one's.
   absl::btree_map<ReplicaIndex, std::pair<std::string, Duration>> monotonic_lags;
