@@ -369,14 +369,14 @@ void CatalogService::request_chunk(ShardId shard) {
 
 void CatalogService::handle_request(ShardId sender, const site::CatalogRequest& request) {
   if (const auto chunk = context_.state.catalog.read_chunk(request.end)) {
-    const ClusterVersion version = context_.state.version.active;
-    context_.router.send_message(sender,
-                                 version >= kClusterVersion8
-                                     ? site::Message(site::VersionedCatalogChunk{version, *chunk})
-                                     : site::Message(*chunk),
-                                 {.lifetime = 2s,
-                                  .extension = LifetimeExtension::kOnceStarted,
-                                  .deduplication_key = kContentKey});
+    const SendOptions options{.lifetime = 2s,
+                              .extension = LifetimeExtension::kOnceStarted,
+                              .deduplication_key = kContentKey};
+    if (const ClusterVersion version = context_.state.version.active; version >= kClusterVersion8) {
+      context_.router.send_message(sender, site::VersionedCatalogChunk{version, *chunk}, options);
+    } else {
+      context_.router.send_message(sender, *chunk, options);
+    }
   }
 }
 
