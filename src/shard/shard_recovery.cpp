@@ -69,6 +69,7 @@ bool ReplicatedShard::handle_later_generation(ShardId sender, const site::Envelo
 bool ReplicatedShard::is_excluded_by_recovery(const site::Message& message) const {
   if (state_->recovery.is_loading) {
     return !std::holds_alternative<state::CatalogChunk>(message) &&
+           !std::holds_alternative<site::VersionedCatalogChunk>(message) &&
            !std::holds_alternative<state::ArmingPage>(message);
   }
   const auto* const resolve = std::get_if<site::Resolve>(&message);
