@@ -3,7 +3,7 @@ BUILD_DIR ?= build
 FUZZ_SECONDS ?= 60
 SANITIZERS ?= address,undefined thread
 
-.PHONY: build demo demo-connectors test test-faults test-known-issues lint fuzz sanitize model-check compare profile package test-package install clean help
+.PHONY: build demo demo-connectors test test-faults test-known-issues test-upgrade lint fuzz sanitize model-check compare profile package test-package install clean help
 .NOTPARALLEL:
 
 build: ## Build the optimized programs in build/bin/
@@ -32,6 +32,11 @@ test-faults: ## Run the fault tests in tests/repro as root; FAULT_ARGS='rules_*'
 
 test-known-issues: ## Check that each known issue still shows, as root
 	@$(MAKE) --no-print-directory test-faults FAULT_ARGS=--known-issues
+
+test-upgrade: ## Upgrade and revert a running cluster of the previous release
+	@scripts/install-packages.sh build test
+	@scripts/build.sh $(BUILD_DIR) 'firmdb firmdb_python'
+	@tests/upgrade/run-mixed-cluster.sh $(BUILD_DIR)
 
 lint: ## Check formatting, and run clang-tidy, ruff, mypy and shellcheck
 	@scripts/install-packages.sh build test lint

@@ -49,6 +49,9 @@ class Upgrade {
       fmt::print("In progress: {}.\n", *progress);
     } else if (plan_.step == UpgradePlan::Step::kDone) {
       print_completion();
+    } else if (plan_.obstacles.empty()) {
+      fmt::print("A site without definitions activates version {} with its first ones.\n",
+                 plan_.version);
     }
     if (plan_.step != UpgradePlan::Step::kDone) {
       constexpr int kUnfinishedExitCode = 3;

@@ -126,10 +126,12 @@ client::UpgradePlan plan_upgrade(const std::vector<NodeReport>& reports) {
 
 std::optional<std::string> describe_upgrade(const std::vector<NodeReport>& reports) {
   const client::UpgradePlan plan = plan_upgrade(reports);
-  // A replica that has just started may not have applied the activation yet.
+  // A replica that has just started may not have applied the activation yet, and a shard without
+  // definitions activates the version with its first ones.
   if (std::ranges::none_of(reports, [&](const NodeReport& report) {
-        return report.get_role() == "leader" &&
-               std::get<NodeStatus>(report.status).versions.active < plan.version;
+        const auto* status = std::get_if<NodeStatus>(&report.status);
+        return status != nullptr && status->role == "leader" &&
+               status->versions.active < plan.version && status->catalog_version != 0;
       })) {
     return std::nullopt;
   }

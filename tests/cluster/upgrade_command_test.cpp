@@ -49,29 +49,29 @@ class UpgradeCommandTest : public ClusterFixture {
 TEST_F(UpgradeCommandTest, OldBinaryReturnsOnlyUntilTheFinalization) {
   constexpr NodeId kNode{1, 2};
   restart_node(kNode, get_firmdb_program());
-  expect_output({"status"}, 0, HasSubstr("In progress: 5 of 6 nodes support version 8"));
-  expect_output({"upgrade", "finalize"}, 1, HasSubstr("node 1.2 supports only version 7"));
+  expect_output({"status"}, 0, HasSubstr("In progress: 5 of 6 nodes support version 9"));
+  expect_output({"upgrade", "finalize"}, 1, HasSubstr("node 1.2 supports only version 8"));
   expect_output({"upgrade", "status"}, 3,
-                AllOf(ContainsRegex("0.0 +[a-z]+ +8 +7 +7"), HasSubstr("old binary can return")));
+                AllOf(ContainsRegex("0.0 +[a-z]+ +9 +8 +8"), HasSubstr("old binary can return")));
 
   restart_node(kNode, FIRMDB_NEXT_PROGRAM);
   get_cluster().wait_until_ready();
   // As a command that was interrupted after its first request.
   ASSERT_TRUE(wait_until([&] {
     Future<std::optional<Error>> result;
-    get_client().advance_version(0, 0, 8, false, result.get_callback());
+    get_client().advance_version(0, 0, 9, false, result.get_callback());
     result.wait_for_result();
     return run_cluster_command({"upgrade", "status"}).output.find("has begun") != std::string::npos;
   }));
-  expect_output({"upgrade", "finalize"}, 0, HasSubstr("Every site uses version 8."));
-  expect_output({"upgrade", "finalize"}, 0, "Every site uses version 8.\n");
-  expect_output({"upgrade", "status"}, 0, ContainsRegex("1.2 +[a-z]+ +8 +8 +8"));
+  expect_output({"upgrade", "finalize"}, 0, HasSubstr("Every site uses version 9."));
+  expect_output({"upgrade", "finalize"}, 0, "Every site uses version 9.\n");
+  expect_output({"upgrade", "status"}, 0, ContainsRegex("1.2 +[a-z]+ +9 +9 +9"));
 
   restart_node(kNode, get_firmdb_program());
   std::vector<launcher::NodeExit> exits;
   ASSERT_TRUE(wait_until([&] { return !(exits = get_processes().collect_exits()).empty(); }));
   EXPECT_THAT(exits[0].description,
-              HasSubstr("accepted version 8, but this build supports only versions up to 7"));
+              HasSubstr("accepted version 9, but this build supports only versions up to 8"));
   restart_node(kNode, FIRMDB_NEXT_PROGRAM);
   expect_output({"status"}, 0, testing::Not(HasSubstr("In progress")));
   EXPECT_GT(read_metric(kNode, "next_version_fields"), 0);

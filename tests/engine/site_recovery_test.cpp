@@ -437,7 +437,7 @@ TEST_F(SiteRecoveryTest, PartlyCopiedCatalogVersionIsDiscarded) {
   const SourceFactory backup = take_backup(*clients[1], {0});
   clients[0]->start_request<Result<DefinitionResult>>(&client::ClientCore::apply_definitions,
                                                       make_script('a'));
-  run_until_sent<state::CatalogChunk>(0);
+  run_until_sent<site::VersionedCatalogChunk>(0);
   run_for(8ms);
   const SourceFactory replica = copy_replicas({&get_leader(0)});
   destroy_site(0);

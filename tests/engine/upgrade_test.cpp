@@ -59,14 +59,14 @@ TEST_F(UpgradeTest, LeaderRefusesAcceptanceUntilEveryMemberSupportsIt) {
   Node& follower = get_follower();
   restart_node(follower, false);
   commit_calls(1);
-  EXPECT_THAT(request_version(0, false), HasSubstr("supports only versions up to 7"));
-  EXPECT_THAT(request_version(0, true), HasSubstr("has not accepted version 8"));
+  EXPECT_THAT(request_version(0, false), HasSubstr("supports only versions up to 8"));
+  EXPECT_THAT(request_version(0, true), HasSubstr("has not accepted version 9"));
   EXPECT_EQ(follower.get_shard().get_status().role, "follower");
 
   restart_node(follower, true);
   EXPECT_EQ(request_version(0, false), "");
   EXPECT_EQ(follower.get_disk().get_image().accepted_version, kNextVersion);
-  EXPECT_EQ(follower.get_shard().get_status().versions.active, kFirstClusterVersion);
+  EXPECT_EQ(follower.get_shard().get_status().versions.active, kNextVersions.min);
 }
 
 TEST_F(UpgradeTest, OnlyAnAdministratorMayFinalize) {
@@ -108,7 +108,7 @@ TEST_F(UpgradeTest, OldBinaryOnAnEmptyDiskStopsThoughItCannotReadItsLeader) {
   run_for(300ms);
   const protocol::StatusReply status = follower.get_shard().get_status();
   EXPECT_EQ(status.role, "failed");
-  EXPECT_THAT(status.warnings, Contains(HasSubstr("site 0 has accepted version 8")));
+  EXPECT_THAT(status.warnings, Contains(HasSubstr("site 0 has accepted version 9")));
   commit_calls(1);
 }
 

@@ -25,8 +25,8 @@ class RollingUpgradeTest(unittest.TestCase):
                 [*command, "--peak-s=40"], cwd=directory, capture_output=True, text=True
             )
             output = result.stdout + result.stderr
-            self.assertEqual(re.findall(r"have version \{(\d)\}", output), ["8", "7", "8"], output)
-            self.assertIn("Every site uses version 8.", output)
+            self.assertEqual(re.findall(r"have version \{(\d)\}", output), ["9", "8", "9"], output)
+            self.assertIn("Every site uses version 9.", output)
             self.assertEqual(result.stderr, "")
             (run,) = json.loads(report_file.read_text())["runs"]
             counts = run["violations"]["by_kind"]

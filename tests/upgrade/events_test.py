@@ -1,6 +1,7 @@
-"""Starts a node on the event logs and the cursor that write_event_data.py wrote in format 4."""
+"""Starts a node on the event logs and the cursor that write_event_data.py wrote."""
 
 import json
+import os
 import tempfile
 import unittest
 from pathlib import Path
@@ -16,7 +17,7 @@ class EventsTest(unittest.TestCase):
     def test_events_and_cursors_are_whole_and_outlast_routine_work(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         cluster_file = write_cluster_file(directory, 4096, ENGINE, 1, 1)
-        unpack_data("archives/format4-events.tar.xz", directory)
+        unpack_data(os.environ["FIRMDB_DATA_ARCHIVE"], directory)
         launcher = self.enterContext(start_cluster(EXECUTABLE, cluster_file))
         self.addCleanup(launcher.terminate)
         client = self.enterContext(firmdb.Client(cluster_file))

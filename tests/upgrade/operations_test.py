@@ -1,11 +1,14 @@
 """Runs the commands of this release on $FIRMDB_DATA_ARCHIVE, which an earlier one wrote."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
+import unittest
 from pathlib import Path
 
+from archive_cluster import INITIAL_BALANCE
 from cluster_test_case import EXECUTABLE, run_program
 from upgrade_test import ArchiveTestCase
 
@@ -72,13 +75,28 @@ class LostSiteTest(OperationsTestCase):
         )
 
 
+@unittest.skipUnless("format5" in os.environ["FIRMDB_DATA_ARCHIVE"], "needs backup format 3")
+class ArchivedBackupTest(OperationsTestCase):
+    def test_recovers_a_site_and_reports_the_later_commits(self) -> None:
+        self.start_with_empty_site(2)
+        source, reports = ("backup", self.directory / "backup"), []
+        self.wait_until(lambda: reports.append(self.get_output(self.run_recovery(2, *source))))
+        self.assertRegex(reports[0], r": [1-9]\d* half lost")
+        self.client = self.enterContext(firmdb.Client(self.cluster_file))
+        self.write_and_read_tables()
+        balances = self.query_rows("SELECT balance FROM account WHERE site = 2")
+        self.assertEqual(balances, [(INITIAL_BALANCE,)] * 3)
+
+
 class CommandsTest(OperationsTestCase):
     def test_commands_keep_every_row(self) -> None:
         self.start_nodes()
         self.wait_until(lambda: self.assertFalse(self.query_rows("SELECT * FROM firmdb_locks")))
         tables = self.write_and_read_tables()
+        status = run_program(EXECUTABLE, "upgrade", "status", "-C", self.cluster_file)
+        self.assertEqual(status.returncode, 3, status.stdout)
+        self.wait_until(lambda: self.run_command("upgrade", "finalize"))
         self.wait_until(lambda: self.run_command("upgrade", "status"))
-        self.run_command("upgrade", "finalize")
 
         self.add_replica()
         self.check_tables(tables)
@@ -87,10 +105,11 @@ class CommandsTest(OperationsTestCase):
         self.run_command("backup", backup_file)
         self.stop_nodes()
         self.start_with_empty_site(0)
-        old_source = ("backup", self.directory / "backup")
-        self.wait_until(
-            lambda: self.assertIn("an earlier release", self.run_recovery(0, *old_source).stderr)
-        )
+        if self.data_format < 5:
+            source = ("backup", self.directory / "backup")
+            self.wait_until(
+                lambda: self.assertIn("an earlier release", self.run_recovery(0, *source).stderr)
+            )
         self.recover_site(0, "backup", backup_file)
         self.check_tables(tables)
 

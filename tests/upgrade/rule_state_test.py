@@ -86,7 +86,7 @@ class RuleStateTest(ArchiveTestCase):
         self.publish_samples(1003)
         self.expect_one_more_write({"disabled", "disarmed"}, 1003)
 
-    def test_backup_keeps_arming_and_has_no_episodes(self) -> None:
+    def test_backup_keeps_arming_and_the_episodes_that_it_has(self) -> None:
         shutil.rmtree(self.directory / "data")
         self.start_nodes()
         self.run_command("restore", self.directory / "backup")
@@ -97,7 +97,12 @@ class RuleStateTest(ArchiveTestCase):
 
         self.client.execute_sql("DELETE FROM firmdb_hold_offs WHERE site = 0", timeout=20)
         self.publish_samples(1001)
-        self.expect_one_more_write(set(self.schemes) - SCHEMES_WITHOUT_WRITE, 1001)
+        if self.data_format < 5:
+            self.expect_one_more_write(set(self.schemes) - SCHEMES_WITHOUT_WRITE, 1001)
+        else:
+            # Its backup has the episodes, so only a new overload acts.
+            self.publish_samples(0, 1003)
+            self.expect_one_more_write(set(self.schemes) - SCHEMES_WITHOUT_WRITE, 1003)
 
         self.client.apply_definitions("ALTER TABLE flow ENABLE RULE disabled")
         if self.data_format == 3:

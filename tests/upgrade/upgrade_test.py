@@ -23,6 +23,7 @@ from archive_cluster import (
     write_cluster_file,
 )
 from cluster_test_case import EXECUTABLE, TIMEOUT_SECONDS, ClusterTestCase, run_program
+from write_rule_data import read_data_format
 
 import firmdb
 
@@ -75,6 +76,7 @@ def list_abandoned_lines(outcomes: list[firmdb.Outcome]) -> set[tuple]:
 class ArchiveTestCase(ClusterTestCase):
     launcher: subprocess.Popen[str]
     unpacked_at: datetime
+    data_format: int
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -82,6 +84,7 @@ class ArchiveTestCase(ClusterTestCase):
         cls.cluster_file = write_cluster_file(cls.directory, checkpoint_log_bytes=4096)
         unpack_data(os.environ["FIRMDB_DATA_ARCHIVE"], cls.directory)
         cls.unpacked_at = datetime.now(UTC)
+        cls.data_format = read_data_format(cls.directory)
 
     def start_nodes(self) -> None:
         self.launcher = self.enterContext(start_cluster(EXECUTABLE, self.cluster_file))
@@ -223,7 +226,8 @@ class UpgradeTest(ArchiveTestCase):
             (*report.firing_reading.key, report.procedure, report.arguments)
             for report in filter(is_report, outcomes)
         )
-        self.assertEqual(set(reports.values()), {1})
+        # An episode of format 5 identifies its failed children, so it retries all of them.
+        self.assertEqual(set(reports.values()), {1} if self.data_format < 5 else set())
         abandoned_lines = list_abandoned_lines(outcomes)
         actions = self.query_rows("SELECT site, line, local_count, remote_count FROM action")
         self.assertEqual(len(actions), len(SITES) * len(LINES))
