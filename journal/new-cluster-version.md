@@ -27,5 +27,5 @@ which the existing tests showed.
 `firmdb-next` shares the current source, so it cannot detect a changed layout. `tests/upgrade/mixed_cluster_test.py` runs the program of 58365e87 instead.
 It is built from a source archive of 1.2 MB, because a shallow clone or a source package has no history, and a binary would depend on the system's libraries.
 
-The archives of data format 5 needed three expectations of their own, each stricter than that for format 4: no failed child is abandoned, the restored episodes do not
+The archives of data format 5 needed three expectations of their own, each stricter than that for format 4: no open episode abandons a child, the restored episodes do not
 act again, and the backup recovers a site.

@@ -226,8 +226,13 @@ class UpgradeTest(ArchiveTestCase):
             (*report.firing_reading.key, report.procedure, report.arguments)
             for report in filter(is_report, outcomes)
         )
-        # An episode of format 5 identifies its failed children, so it retries all of them.
-        self.assertEqual(set(reports.values()), {1} if self.data_format < 5 else set())
+        if self.data_format < 5:
+            self.assertEqual(set(reports.values()), {1})
+        else:
+            # An open episode retries every child. Each ended one reports its own failure.
+            self.assertEqual({line for _, line, *_ in reports}, {len(LINES)})
+            messages = Counter(report.message for report in filter(is_report, outcomes))
+            self.assertEqual(set(messages.values()), {1})
         abandoned_lines = list_abandoned_lines(outcomes)
         actions = self.query_rows("SELECT site, line, local_count, remote_count FROM action")
         self.assertEqual(len(actions), len(SITES) * len(LINES))
