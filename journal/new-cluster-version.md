@@ -29,3 +29,6 @@ It is built from a source archive of 1.2 MB, because a shallow clone or a source
 
 The archives of data format 5 needed three expectations of their own, each stricter than that for format 4: no open episode abandons a child, the restored episodes do not
 act again, and the backup recovers a site.
+
+The first version of the mixed test passed although a planted bug sent the versioned catalog message to old nodes: the next build to lead fetched the catalog.
+Each phase now applies DDL and waits for it at every node, and that bug fails the test.

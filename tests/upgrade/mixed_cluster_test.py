@@ -140,6 +140,7 @@ class MixedClusterTest(unittest.TestCase):
         earlier_nodes: list[dict] = []
         self.wait_until(lambda: earlier_nodes.extend(self.read_nodes()))
         self.phase_count += 1
+        self.client.apply_definitions(f"CREATE ROLE phase_{self.phase_count}")
         for load in self.loads:
             print(file=load.stdin, flush=True)
         for load in self.loads:
@@ -151,6 +152,7 @@ class MixedClusterTest(unittest.TestCase):
             metrics, name = node["metrics"], "firmdb_digest_comparisons_total"
             self.assertEqual(metrics["firmdb_digest_mismatches_total"], 0, node["warnings"])
             self.assertEqual(node["versions"]["active"], active_version)
+            self.assertEqual(node["catalog_version"], self.phase_count + 1)
             self.assertEqual({k: v for k, v in metrics.items() if "malformed" in k and v}, {})
             if node["role"] == "follower":
                 self.assertGreater(metrics[name], earlier["metrics"][name] + 1)
@@ -202,11 +204,9 @@ class MixedClusterTest(unittest.TestCase):
         self.install_build(NEW_BUILD, 0)
         for leaders in ((0, 0, 0), (0, 1, 2), (1, 0, 0)):
             self.run_phase(leaders, OLD_VERSION)
-        self.client.apply_definitions("CREATE ROLE relay")
         self.assertNotEqual(self.run_command("upgrade", "finalize").returncode, 0)
         self.install_build(NEW_BUILD, 1, is_crash=True, erases_disk=True)
         self.install_build(NEW_BUILD, 2)
-        self.client.apply_definitions("CREATE ROLE planner")
         self.run_phase((2, 2, 2), OLD_VERSION)
 
         # The old build loads the checkpoints of the new one, from its leader and from its disk.
