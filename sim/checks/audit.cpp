@@ -150,6 +150,9 @@ SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey 
     }
   }
   const auto allows_refiring = [&](const TransactionRecord& previous) {
+    if (refiring == Refiring::kStaysDue) {
+      return may_stay_due(audit, previous);
+    }
     return refiring == Refiring::kInterrupted
                ? std::ranges::any_of(list_family(audit, previous), is_aborted_by_restart)
                : refiring == Refiring::kInterruptedWithoutWrite && is_interrupted(audit, previous);
@@ -169,6 +172,18 @@ SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey 
 bool is_interrupted(const Audit& audit, const TransactionRecord& firing) {
   const std::vector<const TransactionRecord*> family = list_family(audit, firing);
   return std::ranges::any_of(family, is_aborted_by_restart) &&
+         std::ranges::all_of(family, [](const auto* member) { return member->changes.empty(); });
+}
+
+bool may_stay_due(const Audit& audit, const TransactionRecord& firing) {
+  constexpr std::array kReasons{Reason::kOverload,       Reason::kSuperseded,
+                                Reason::kDeadlineMissed, Reason::kSiteUnreachable,
+                                Reason::kConflict,       Reason::kLeaderChanged};
+  const std::vector<const TransactionRecord*> family = list_family(audit, firing);
+  const auto has_transient_failure = [&](const TransactionRecord* member) {
+    return std::ranges::count(kReasons, member->streamed->record.decision.error.reason) > 0;
+  };
+  return std::ranges::any_of(family, has_transient_failure) &&
          std::ranges::all_of(family, [](const auto* member) { return member->changes.empty(); });
 }
 

@@ -109,6 +109,8 @@ enum class Refiring : std::uint8_t {
   kInterruptedWithoutWrite,
   /// A restart has aborted a member. The caller checks that no write is repeated.
   kInterrupted,
+  /// The sample has expired, and each recurrence of that event counts as a newer one.
+  kStaysDue,
 };
 
 /// `rule` must watch one sensor of each site. Reports a sample that fired it again, unless
@@ -119,5 +121,8 @@ SensorFirings collect_firings(const Audit& audit, std::string_view rule, RowKey 
 /// True if a restart of a site has made `firing` or a descendant fail, and none of them has
 /// changed a row. A `once` rule then fires again in its episode.
 bool is_interrupted(const Audit& audit, const TransactionRecord& firing);
+/// True if `firing` or a descendant has failed for a reason that may pass, and none of them has
+/// changed a row. A `once` rule may then fire again at a newer sample.
+bool may_stay_due(const Audit& audit, const TransactionRecord& firing);
 
 }  // namespace firmdb::sim

@@ -241,6 +241,10 @@ Reports collect_reports(const Audit& audit) {
   for (const Outcome* report : audit.reports) {
     // The message ends with "; ID failed with REASON".
     const std::string& message = report->decision.error.message;
+    if (message.ends_with("while its result was unknown")) {
+      // It names no failure.
+      continue;
+    }
     const std::size_t begin = message.rfind("; ") + 2;
     const auto id = parse_transaction_id(message.substr(begin, message.find(' ', begin) - begin));
     const auto failed = id ? audit.transactions.find(*id) : audit.transactions.end();

@@ -36,11 +36,12 @@ void expect_firing(const Audit& audit, std::string_view check, const SensorFirin
                         is_expected ? 1 : 0);
 }
 
-/// True if `sample` has fired in place of the previous firing, which a restart has interrupted.
+/// True if `sample` has fired in place of the previous firing, which has failed without a write.
 bool is_resumption(const Audit& audit, const SensorFirings& firings, const StoredSample& sample) {
   const auto firing = firings.lower_bound(sample.sampled_at);
   return sample.is_alarm() && firings.contains(sample.sampled_at) && firing != firings.begin() &&
-         is_interrupted(audit, *std::prev(firing)->second);
+         (is_interrupted(audit, *std::prev(firing)->second) ||
+          may_stay_due(audit, *std::prev(firing)->second));
 }
 
 void check_pickup(const Audit& audit, const StoredRun& run, const SensorFirings& firings) {

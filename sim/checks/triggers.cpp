@@ -82,8 +82,10 @@ void check_repeats(const Audit& audit, RowKey sensor, const SensorHistory& sampl
                                 (is_same_episode(samples, *previous, firing) &&
                                  audit.are_clocks_correct(record.streamed->received_at)));
     if (policy == AlarmPolicy::kOnce) {
-      audit.findings.expect(!is_repeat || is_interrupted(audit, *previous->second),
-                            "P4.repeat_once", "{} repeats in an episode", record.id);
+      audit.findings.expect(
+          !is_repeat || is_interrupted(audit, *previous->second) ||
+              (previous->first < firing.first && may_stay_due(audit, *previous->second)),
+          "P4.repeat_once", "{} repeats in an episode", record.id);
     } else if (policy == AlarmPolicy::kInterval && is_repeat) {
       audit.findings.expect(firing.first - previous->first >= kRepeatInterval, "P4.repeat_interval",
                             "{} repeats after {}", record.id, firing.first - previous->first);
@@ -185,7 +187,7 @@ void check_triggers(const Audit& audit) {
       check_resumptions(audit, samples, firings);
     }
     for (const auto& [sampled_at, record] :
-         collect_firings(audit, kExpiryRule, sensor, Refiring::kNever)) {
+         collect_firings(audit, kExpiryRule, sensor, Refiring::kStaysDue)) {
       const WallTime received_at = record->streamed->received_at;
       const Duration tolerance = 2 * audit.options.engine.max_clock_error;
       audit.findings.expect(received_at + tolerance >= sampled_at + kSensorValidity ||

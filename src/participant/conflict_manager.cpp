@@ -28,6 +28,9 @@ bool is_waiting(const ConflictManager::WaitHandle& handle) {
 
 bool ConflictManager::should_preempt(const AttemptHeader& requester, const AttemptHeader& holder,
                                      Preemption preemption) const {
+  if (requester.is_probe()) {
+    return false;
+  }
   // Invariant: a parent outranks its children, which cannot commit without it.
   if (holder.parent == requester.transaction || requester.parent == holder.transaction) {
     return holder.parent == requester.transaction;

@@ -219,6 +219,8 @@ struct Catalog {
   absl::flat_hash_map<const Program*, std::shared_ptr<const RetryShape>> retry_shapes;
   /// Sorted. The rules of an earlier release whose RetryShape has a defect.
   std::vector<RuleId> unretryable_rules;
+  /// Sorted. Those, and the rules for which find_probe_warning() has a text.
+  std::vector<RuleId> warned_rules;
   /// For each reading table: the highest criticality in any cascade of a rule that is on the table
   /// or reads it. 0 if it is absent.
   absl::flat_hash_map<TableId, Criticality> table_ranks;

@@ -22,6 +22,8 @@ struct RowView {
   bool is_missing = false;
   /// As in StoredRow.
   WallTime stored_expiry;
+  /// With `is_missing` in a probe: the time of the sensor's last sample with data.
+  WallTime last_data_time = WallTime::max();
 };
 using RowList = absl::InlinedVector<RowView, 8>;
 

@@ -151,6 +151,8 @@ struct ExecutionContext {
   std::optional<SiteId> requested_site;
   /// An INSERT evaluates its rows and stores none. Requires RetryShape::can_skip_writes.
   bool skips_inserts = false;
+  /// It reads the stale readings that is_fresh() skips, for UsedReadings::get_skipped_until().
+  bool is_probe = false;
   /// Sorted. A scan with is_reachable() reads nothing at these sites.
   std::span<const SiteId> skipped_sites;
   /// The rules that do not fire; nullptr if there are none.

@@ -99,6 +99,11 @@ bool use_reading(Execution& execution, const Scan& scan, const RowView& row) {
   const Duration time_left = compute_time_left(context, expires_at);
   const bool is_skipped = !is_fresh && scan.skips_stale_readings &&
                           (!is_usable || can_skip_reading(context, time_left, valid_for));
+  if (is_skipped && context.is_probe) [[unlikely]] {
+    execution.effects->readings.add_skipped_reading(
+        std::min(row.is_missing ? sampled_at - valid_for : sampled_at, row.last_data_time) +
+        valid_for);
+  }
   if (is_skipped || !execution.charge_steps(kStepsPerReading)) {
     return false;
   }

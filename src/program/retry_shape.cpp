@@ -64,7 +64,9 @@ class CodeScanner {
   absl::flat_hash_set<TableId> read_tables;
   /// The trigger_transaction() calls of each procedure that have no `idempotency_key`.
   absl::btree_map<std::string_view, RunCount> unkeyed_counts;
-  /// A parallel or sequential child.
+  /// Of the parallel and sequential children.
+  RunCount child_count = 0;
+  /// A parallel or sequential child that is no delayed step.
   bool has_child = false;
   /// A rule on a written table that has such a child.
   const Rule* triggering_rule = nullptr;
@@ -111,6 +113,7 @@ class CodeScanner {
 
   void scan_trigger(const TriggerCall& call, RunCount run_count) {
     max_criticality = std::max(max_criticality, get_max_criticality(call, 0));
+    child_count = std::min(child_count + (call.is_inline() ? 0 : run_count), kSeveral);
     has_child = has_child || has_retried_child(call);
     if (call.is_inline() || follows_children_) {
       add_procedure(call.action.procedure_name, run_count);
@@ -174,7 +177,9 @@ RetryShape analyze_retry_shape(const Catalog& catalog, const Program& procedure)
   CodeScanner family(catalog);
   family.scan_procedure(procedure, true);
 
-  RetryShape shape{.max_criticality = family.max_criticality, .read_tables = family.read_tables};
+  RetryShape shape{.has_several_children = own.child_count == kSeveral,
+                   .max_criticality = family.max_criticality,
+                   .read_tables = family.read_tables};
   for (const auto& [name, run_count] : own.unkeyed_counts) {
     if (run_count < kSeveral) {
       continue;
@@ -213,6 +218,17 @@ std::string_view find_retry_defect(const Catalog& catalog, const Rule& rule) {
   return defect.empty() && contingency
              ? get_retry_shape(catalog, contingency->procedure_name).defect
              : defect;
+}
+
+std::string_view find_probe_warning(const Catalog& catalog, const Rule& rule) {
+  if (!has_retries(rule) || rule.event != RuleEvent::kReading || rule.depends_on_sample ||
+      rule.hold_off > Duration() ||
+      !get_retry_shape(catalog, rule.procedure).has_several_children) {
+    return {};
+  }
+  return "it has several children, but neither a condition nor a hold_off, so while one child "
+         "keeps "
+         "failing it can miss an overload or act twice on one: add a condition or a hold_off";
 }
 
 }  // namespace firmdb::program

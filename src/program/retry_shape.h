@@ -14,6 +14,8 @@ struct RetryShape {
   /// The procedures that it can trigger more than once without an `idempotency_key`. Their default
   /// key has the arguments.
   absl::flat_hash_set<std::string> repeated_procedures;
+  /// It has several calls that trigger a parallel or sequential child, or one in a loop.
+  bool has_several_children = false;
   /// No trigger_transaction() in it or in a descendant declares a higher criticality.
   Criticality max_criticality = 0;
   /// The tables that it or a descendant reads.
@@ -36,5 +38,9 @@ const RetryShape& get_retry_shape(const Catalog& catalog, std::string_view proce
 
 /// Returns the RetryShape::defect of the action or the contingency of `rule`, or an empty one.
 std::string_view find_retry_defect(const Catalog& catalog, const Rule& rule);
+
+/// Returns a warning if a child that keeps failing can hide the end of an episode of `rule` or
+/// pretend it, and otherwise an empty one.
+std::string_view find_probe_warning(const Catalog& catalog, const Rule& rule);
 
 }  // namespace firmdb::program

@@ -134,8 +134,9 @@ std::optional<StoredRows> RowStore::fetch_rows(const Table& table, const ReadReq
 }
 
 std::optional<StoredRows> RowStore::request_rows(const ReadRequest& request) {
-  if (request.range.is_point() && std::holds_alternative<UnexpiredSamples>(request.sample_filter)) {
-    // One read then serves the key with and without is_fresh().
+  if (std::holds_alternative<UnexpiredSamples>(request.sample_filter) &&
+      (request.range.is_point() || execution_.context->is_probe)) {
+    // One read then serves the key with and without is_fresh(). A probe must see what it skips.
     ReadRequest unfiltered = request;
     unfiltered.sample_filter = {};
     return request_rows(unfiltered);
@@ -182,6 +183,11 @@ bool RowStore::append_rows(const Table& table, const std::optional<StoredRows>& 
   for (const StoredRow& stored : *stored_rows) {
     rows.push_back({decode_row(table, stored.row, columns), stored.version,
                     is_missing_sample(table, stored.row), stored.stored_expiry});
+    if (rows.back().is_missing && execution_.context->is_probe) [[unlikely]] {
+      const std::optional<Row> data = decode_last_data(table, stored.row);
+      rows.back().last_data_time =
+          data ? std::get<WallTime>((*data)[table.time_column]) : WallTime();
+    }
   }
   return true;
 }

@@ -30,6 +30,10 @@ class UsedReadings {
   /// `cells` has at least the key columns of a row of `table`. Returns the added element.
   const UsedReading& add_reading(const Table& table, const Datum* cells, WallTime sampled_at,
                                  WallTime expires_at, Timestamp version);
+  /// Records that is_fresh() has skipped a reading that was usable until `time` at the latest.
+  void add_skipped_reading(WallTime time) { skipped_until_ = std::max(skipped_until_, time); }
+  /// The latest such time, or the epoch.
+  [[nodiscard]] WallTime get_skipped_until() const { return skipped_until_; }
   /// Leaves one element for each sample, in unspecified order.
   void remove_duplicates();
   /// If the encoding exceeds `max_bytes`, keeps only the readings that expire first and fit.
@@ -60,6 +64,7 @@ class UsedReadings {
   std::vector<UsedReading> readings_;
   /// The encoded ReadingUse::table and ReadingUse::key of each reading.
   ByteWriter names_;
+  WallTime skipped_until_;
 };
 
 }  // namespace firmdb::program

@@ -2,6 +2,7 @@
 // gives them for a later sample, which the rule skips until they have outcomes.
 #pragma once
 
+#include "rules/episode_prober.h"
 #include "rules/firing_order.h"
 
 namespace firmdb::rules {
@@ -20,8 +21,6 @@ class ChildEscalator {
   [[nodiscard]] bool has_work() const { return !finished_.empty(); }
 
  private:
-  using EpisodeId = std::pair<program::Key, program::RuleId>;
-
   txn::Coordinator& coordinator_;
   FiringOrder& order_;
   absl::flat_hash_set<EpisodeId> probed_episodes_;

@@ -1,38 +1,50 @@
 #include "rules/episode_prober.h"
 
 namespace firmdb::rules {
+namespace {
+
+void extend_deadline(state::Firing& firing, Duration extension) {
+  if (extension > Duration()) {
+    auto description = *decode_bytes<state::Description>(firing.description);
+    description.info.deadline += extension;
+    firing.description = encode_bytes(description);
+  }
+}
+
+}  // namespace
 
 void EpisodeProber::start_probe(ProbedSample sample, const state::Firing& firing) {
   start_member({std::make_shared<Run>(Run{std::move(sample)})}, firing);
 }
 
-void EpisodeProber::start_member(Member member, const state::Firing& firing) {
+void EpisodeProber::start_member(const Member& member, const state::Firing& firing) {
   ++member.run->unresolved_count;
-  member.is_unknown = member.is_unknown || firing.is_result_unknown();
   coordinator_.start_probe(
-      firing, [this, member, is_linked = firing.episode.has_value(),
-               info = firing.decode_info()](std::variant<txn::ProbeResult, Error> result) {
+      firing, [this, member, info = firing.decode_info(),
+               key = firing.episode ? std::optional(firing.episode->action_key)
+                                    : std::nullopt](std::variant<txn::ProbeResult, Error> result) {
         ProbedSample& sample = member.run->sample;
-        finished_.push_back(member);
+        Member& ended = finished_.emplace_back(member);
         if (auto* const finished = std::get_if<txn::ProbeResult>(&result)) {
           sample.has_write = sample.has_write || finished->has_written;
+          sample.skipped_until = std::max(sample.skipped_until, finished->skipped_until);
+          ended.extension += finished->extension;
           if (!finished->has_written) {
-            finished_.back().children = std::move(finished->children);
+            ended.children = std::move(finished->children);
           }
-        } else if (member.is_unknown) {
-          sample.has_unknown_child = true;
-        } else if (is_linked && !sample.failure) {
-          // A child without a link has failed in the episode too, which reports that.
-          sample.failure = {info.procedure, info.criticality, std::get<Error>(result).reason};
+        } else if (key) {
+          sample.failures.push_back(
+              {info.procedure, info.criticality, std::get<Error>(result).reason, *key});
         }
       });
 }
 
 std::vector<ProbedSample> EpisodeProber::poll() {
   std::vector<ProbedSample> samples;
-  for (const auto& [run, children, is_unknown] : std::exchange(finished_, {})) {
-    for (const state::Firing& child : children) {
-      start_member({run, {}, is_unknown}, child);
+  for (auto& [run, children, extension] : std::exchange(finished_, {})) {
+    for (state::Firing& child : children) {
+      extend_deadline(child, extension);
+      start_member({run, {}, extension}, child);
     }
     if (--run->unresolved_count == 0) {
       samples.push_back(std::move(run->sample));

@@ -6,10 +6,15 @@
 
 namespace firmdb::rules {
 
+/// A sensor's key and a rule.
+using EpisodeId = std::pair<program::Key, program::RuleId>;
+
 struct ProbeFailure {
   std::string procedure;
   Criticality criticality = 0;
   Reason reason = Reason::kNone;
+  /// The encoded state::ActionKey of the member, or empty for the root.
+  Bytes key;
 };
 
 /// One sample of an episode.
@@ -18,12 +23,12 @@ struct ProbedSample {
   program::RuleId rule = 0;
   WallTime episode_started_at;
   WallTime sampled_at;
-  /// The probe has failed for a child whose result in the episode is unknown.
-  bool has_unknown_child = false;
   /// A member would write, so the episode lasts.
   bool has_write = false;
-  /// The first member that has failed, and whose result could have been a write.
-  std::optional<ProbeFailure> failure;
+  /// The members that have failed, and whose result could have been a write.
+  std::vector<ProbeFailure> failures;
+  /// The latest txn::ProbeResult::skipped_until of its members.
+  WallTime skipped_until;
 };
 
 class EpisodeProber {
@@ -45,11 +50,11 @@ class EpisodeProber {
   struct Member {
     std::shared_ptr<Run> run;
     std::vector<state::Firing> children;
-    /// The result of it or of an ancestor in the episode.
-    bool is_unknown = false;
+    /// The sum of txn::ProbeResult::extension over it and its ancestors.
+    Duration extension{};
   };
 
-  void start_member(Member member, const state::Firing& firing);
+  void start_member(const Member& member, const state::Firing& firing);
 
   txn::Coordinator& coordinator_;
   std::vector<Member> finished_;

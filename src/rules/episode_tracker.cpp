@@ -18,8 +18,6 @@ namespace {
 using program::RepeatPolicy;
 using program::Rule;
 
-/// A condition is not assumed to have held for longer than this after its reading has expired.
-constexpr Duration kMaxEpisodeSilence = std::chrono::seconds(60);
 /// Applying this many rules that fire nothing takes as long as one firing.
 constexpr std::size_t kMatchesPerWorkUnit = 8;
 /// The messages and records of a firing at another site, which no run queue limits.
@@ -82,6 +80,20 @@ void attach_sample(const site::LeaderContext& context, const RowEvent& event,
   }
 }
 
+bool has_unreported_failure(const state::EpisodeProgress& progress) {
+  return (progress.root.failure && progress.root.failure->needs_report()) ||
+         std::ranges::any_of(progress.keys, [](const state::KeyProgress& entry) {
+           return entry.results.failure && !entry.is_abandoned;
+         });
+}
+
+/// Whether only probes end the episodes of `rule`.
+bool depends_on_probes(const Rule& rule) {
+  return rule.event == program::RuleEvent::kReading &&
+         rule.repeat == RepeatPolicy::kUntilCommitted && !rule.depends_on_sample &&
+         rule.hold_off == Duration();
+}
+
 bool needs_sample_history(const RowEvent& event) {
   return event.kind == program::RuleEvent::kReading && event.table.rule_index != nullptr &&
          event.table.rule_index->needs_sample_history();
@@ -140,7 +152,15 @@ bool EpisodeTracker::is_repeat_due(const Rule& rule, const state::Episode& episo
   }
   if (rule.repeat == RepeatPolicy::kOnce) {
     // A firing of an earlier episode cannot write for this one, and can stay undecided for long.
-    return episode.is_interrupted && !episode.progress.may_have_written() &&
+    // Only a restart repeats the same sample, which would otherwise loop under overload. An expiry
+    // recurs without end and has no new data, so its repeats are bounded.
+    constexpr int kMaxExpiryRepeatCount = 8;
+    const bool is_new_event =
+        event.time > episode.last_fired_at &&
+        (event.kind != program::RuleEvent::kExpiry ||
+         event.time - episode.started_at <= kMaxExpiryRepeatCount * event.table.valid_for);
+    return episode.is_due() && (episode.is_interrupted || is_new_event) &&
+           !episode.progress.may_have_written() &&
            !order_.has_family(event.key, rule.id, episode.started_at);
   }
   // The families include an unapplied root, and one from before the rule was replaced.
@@ -154,6 +174,10 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   view_.append_record({key, rule, std::nullopt});
   order_.on_episode_ended(key, rule);
   reporter_.on_episode_ended(key, rule);
+  idle_keys_.on_episode_ended(key, rule);
+  if (!deferred_probes_.empty()) [[unlikely]] {
+    deferred_probes_.erase(EpisodeId(key, rule));
+  }
 }
 
 void EpisodeTracker::end_episodes(ByteView key, WallTime time) {
@@ -333,7 +357,8 @@ bool EpisodeTracker::is_outdated(const state::Episode& episode, const RowEvent& 
     return false;
   }
   const Rule* rule = event.catalog.rules->find_rule(episode.rule);
-  return rule != nullptr && rule->depends_on_sample && rule->repeat != RepeatPolicy::kInterval;
+  return rule != nullptr && (rule->repeat == RepeatPolicy::kUntilCommitted ||
+                             (rule->repeat == RepeatPolicy::kOnce && rule->depends_on_sample));
 }
 
 bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
@@ -424,14 +449,9 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
     return;
   }
   if (is_probe_due(rule, *episode, event)) {
-    if (is_renewal_due(rule, *episode, event) && !order_.has_family(event.key, rule.id)) {
-      // The hold-off decides when the rule acts again, alike for all of its sensors.
-      fire_rule(rule, event, FiringKind::kRenewal);
+    episode = probe_sample(rule, *episode, event);
+    if (episode == nullptr) {
       return;
-    }
-    if (const std::optional<state::Firing> probe = make_probe(rule, *episode, event)) {
-      prober_.start_probe({program::Key(event.key), rule.id, episode->started_at, event.time},
-                          *probe);
     }
   }
   if (is_repeat_due(rule, *episode, event)) {
@@ -440,6 +460,36 @@ void EpisodeTracker::apply_rule(const Rule& rule, const state::Episode* episode,
              order_.has_family(event.key, rule.id)) {
     skip_sample(rule, *episode, event);
   }
+}
+
+bool EpisodeTracker::is_running(ByteView key, const state::Episode& episode) const {
+  return episode.progress.is_running() || order_.has_family(key, episode.rule, episode.started_at);
+}
+
+const state::Episode* EpisodeTracker::probe_sample(const Rule& rule, const state::Episode& episode,
+                                                   const RowEvent& event) {
+  if (!deferred_probes_.empty() && deferred_probes_.contains(EpisodeId(event.key, rule.id)) &&
+      !is_running(event.key, episode)) {
+    // The review judges that probe first, and then checks the newest sample.
+    settled_episodes_.emplace_back(event.key, rule.id);
+    return nullptr;
+  }
+  if (is_renewal_due(rule, episode, event) && !order_.has_family(event.key, rule.id)) {
+    // The hold-off decides when the rule acts again, alike for all of its sensors.
+    fire_rule(rule, event, FiringKind::kRenewal);
+    return nullptr;
+  }
+  if (depends_on_probes(rule) &&
+      idle_keys_.are_only_idle_keys_unknown(event.key, rule.id, episode.progress) &&
+      !is_running(event.key, episode) && !order_.has_unapplied_late_result()) {
+    // Otherwise the loss of a site at a normal load would stop the rule until that site returns.
+    view_.append_record({event.key, rule.id, event.time, state::EpisodeKind::kReset});
+    return view_.find_episode(event.key, rule.id);
+  }
+  if (const std::optional<state::Firing> probe = make_probe(rule, episode, event)) {
+    prober_.start_probe({program::Key(event.key), rule.id, episode.started_at, event.time}, *probe);
+  }
+  return &episode;
 }
 
 std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
@@ -582,6 +632,9 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   state::Firing& firing = root.firing;
   if (episode != nullptr) {
     firing.episode = make_root_link(event.key, rule, *episode);
+    if (depends_on_probes(rule)) {
+      idle_keys_.record_keys(event.key, rule.id, episode->progress);
+    }
     context_.node.metrics.increment(site::Counter::kEpisodeRetries,
                                     kind == FiringKind::kRepeat ? 1 : 0);
   } else if (event.kind != program::RuleEvent::kTimer && !firing.lineage.is_step()) {
@@ -678,8 +731,16 @@ void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView ke
     // Its sensor is retired.
     end_episodes(key);
   }
+  if (!deferred_probes_.empty()) [[unlikely]] {
+    if (auto deferred = deferred_probes_.extract(EpisodeId(key, rule))) {
+      apply_probe(catalog, std::move(deferred.mapped()));
+    }
+  }
   const state::Episode* const episode = view_.find_episode(key, rule);
   const Rule* const compiled = catalog.rules->find_rule(rule);
+  if (episode != nullptr && has_unreported_failure(episode->progress)) {
+    reporter_.watch_episode(key, rule);
+  }
   if (episode != nullptr && compiled == nullptr && rule < catalog.source.next_id &&
       (episode->progress.root.failure || episode->progress.has_retryable_failure())) {
     // It has failed after its rule was dropped.
@@ -691,7 +752,7 @@ void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView ke
   }
   const WallTime last_fired_at = episode->last_fired_at;
   if (!has_retries(*compiled)) {
-    if (episode->is_interrupted) {
+    if (episode->is_due()) {
       check_newest_sample(catalog, key, rule, last_fired_at);
     }
     return;
@@ -783,32 +844,49 @@ bool EpisodeTracker::end_abandoned_episodes(const program::Catalog& catalog) {
   return has_ended_any;
 }
 
-void EpisodeTracker::apply_probe(const program::Catalog& catalog, const ProbedSample& sample) {
-  const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
-  const Rule* rule = catalog.rules->find_rule(sample.rule);
-  if (episode == nullptr || episode->started_at != sample.episode_started_at) {
+void EpisodeTracker::check_failed_episode(const program::Catalog& catalog, ByteView key,
+                                          program::RuleId rule) {
+  const state::Episode* const episode = view_.find_episode(key, rule);
+  if (episode == nullptr || !has_unreported_failure(episode->progress)) {
     return;
   }
-  // Invariant: a failure never counts as a normal load. A hold-off renews the episode regardless.
-  if (sample.has_write || sample.failure) {
-    if (rule != nullptr && rule->hold_off == Duration() && !rule->is_shadow) {
-      reporter_.report_probe(catalog, sample);
-    }
+  if (is_abandoned(catalog, key, *episode)) {
+    end_episode(key, rule);
+  } else {
+    reporter_.watch_episode(key, rule);
+  }
+}
+
+void EpisodeTracker::apply_probe(const program::Catalog& catalog, ProbedSample sample) {
+  const state::Episode* episode = view_.find_episode(sample.key, sample.rule);
+  const Rule* rule = catalog.rules->find_rule(sample.rule);
+  if (episode == nullptr || rule == nullptr || episode->started_at != sample.episode_started_at) {
+    return;
+  }
+  const state::EpisodeProgress& progress = episode->progress;
+  const auto [action, failure] =
+      judge_probe(context_.node, *rule, *episode, is_running(sample.key, *episode), sample);
+  // A hold-off renews the episode regardless, and keys that fix no set keep no sample from firing.
+  if ((sample.has_write || failure) && rule->hold_off == Duration() && !rule->is_shadow &&
+      (progress.is_fixed() || progress.root.unknown_count > 0)) {
+    reporter_.report_probe(catalog, sample, failure);
+  }
+  if (action == ProbeAction::kDefer) {
+    deferred_probes_.insert_or_assign(EpisodeId(sample.key, sample.rule), std::move(sample));
+    return;
+  }
+  // A reset forgets a key whose write precedes it in the log.
+  if (action == ProbeAction::kNone ||
+      (action == ProbeAction::kReset && order_.has_unapplied_late_result())) {
     return;
   }
   // A new episode starts later than the last firing of this one.
   const WallTime checked_at = std::max(sample.sampled_at, episode->last_fired_at);
   const site::LogWriter::AtomicGroup group(context_.log);
-  if (!sample.has_unknown_child) {
+  if (action == ProbeAction::kEnd) {
     end_episode(sample.key, sample.rule);
-  } else if (rule != nullptr && rule->hold_off == Duration() &&
-             episode->written_at < sample.sampled_at && episode->progress.has_written &&
-             episode->progress.has_unknown_member()) {
-    // A new episode would fire that child, which may have acted on an overload that lasts. With a
-    // hold-off, a renewal follows instead.
-    view_.append_record({sample.key, sample.rule, checked_at, state::EpisodeKind::kReset});
   } else {
-    return;
+    view_.append_record({sample.key, sample.rule, checked_at, state::EpisodeKind::kReset});
   }
   check_newest_sample(catalog, sample.key, sample.rule, checked_at);
 }
@@ -829,18 +907,21 @@ MonotonicTime EpisodeTracker::poll(const program::Catalog& catalog) {
   for (const auto& [key, rule] : reporter_.find_dropped_episodes(catalog)) {
     end_episode(key, rule);
   }
+  for (const auto& [key, rule] : reporter_.take_due_episodes(work_limit)) {
+    check_failed_episode(catalog, key, rule);
+  }
   reporter_.poll(catalog, work_limit);
   const bool is_sweeping = end_abandoned_episodes(catalog);
   escalator_.poll();
   inputs_.poll(catalog);
-  for (const ProbedSample& sample : prober_.poll()) {
-    apply_probe(catalog, sample);
+  for (ProbedSample& sample : prober_.poll()) {
+    apply_probe(catalog, std::move(sample));
   }
   if (inherited_cursor_ || !settled_episodes_.empty() || prober_.has_work() ||
       escalator_.has_work() || reporter_.is_searching()) {
     return context_.node.now.monotonic;
   }
-  return is_sweeping ? next_sweep_at_ : MonotonicTime::max();
+  return std::min(is_sweeping ? next_sweep_at_ : MonotonicTime::max(), reporter_.get_next_time());
 }
 
 }  // namespace firmdb::rules

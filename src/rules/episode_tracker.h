@@ -9,6 +9,7 @@
 #include "rules/firing_limiter.h"
 #include "rules/firing_order.h"
 #include "rules/input_evaluator.h"
+#include "rules/probe_verdict.h"
 
 namespace firmdb::rules {
 
@@ -128,7 +129,15 @@ class EpisodeTracker {
                            WallTime checked_at);
   /// For an episode that one of its members has changed, or that this term has inherited.
   void review_episode(const program::Catalog& catalog, ByteView key, program::RuleId rule);
-  void apply_probe(const program::Catalog& catalog, const ProbedSample& sample);
+  void apply_probe(const program::Catalog& catalog, ProbedSample sample);
+  /// Whether a firing of `episode` or a descendant has neither an outcome nor an unknown one.
+  [[nodiscard]] bool is_running(ByteView key, const state::Episode& episode) const;
+  /// For a sample of an `episode` for which is_probe_due() holds. Returns that episode, which it
+  /// may have reset, or nullptr if the sample must not fire.
+  const state::Episode* probe_sample(const program::Rule& rule, const state::Episode& episode,
+                                     const RowEvent& event);
+  /// Ends the episode if it has a failure and its sensor has been silent for too long.
+  void check_failed_episode(const program::Catalog& catalog, ByteView key, program::RuleId rule);
   void list_inherited_episodes();
   /// Whether any next sample of the sensor `key` would end `episode`.
   [[nodiscard]] bool is_abandoned(const program::Catalog& catalog, ByteView key,
@@ -146,6 +155,9 @@ class EpisodeTracker {
   ChildEscalator escalator_{coordinator_, order_};
   FailureReporter reporter_{context_, firings_};
   InputEvaluator inputs_{context_};
+  IdleKeys idle_keys_;
+  /// See ProbeAction::kDefer. Their episodes do not fire meanwhile.
+  absl::flat_hash_map<EpisodeId, ProbedSample> deferred_probes_;
   /// The row of the present event.
   std::vector<program::Datum> cells_;
   std::vector<InputRow> input_rows_;

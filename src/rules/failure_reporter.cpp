@@ -32,7 +32,9 @@ std::string describe_action(const state::AbandonedAction& action, const ActionNa
   }
   text = fmt::format("{} is not retried, because {}", text.empty() ? "the action" : text,
                      describe_cause(action.cause));
-  if (const state::Failure& failure = action.failure; failure.reason != Reason::kNone) {
+  if (const state::Failure& failure = action.failure; failure.is_due_mark()) {
+    text += "; the firings have skipped it while its result was unknown";
+  } else if (failure.reason != Reason::kNone) {
     // A backup has no transaction ids.
     text += fmt::format("; {} failed with {}",
                         failure.id != TransactionId() ? to_string(failure.id) : "it",
@@ -90,27 +92,45 @@ void FailureReporter::append_report(const state::AbandonRecord& record) {
   ++context_.node.work_count;
 }
 
-void FailureReporter::report_probe(const program::Catalog& catalog, const ProbedSample& sample) {
-  const auto append_probe_report = [&](const ProbeFailure& failure, std::string_view consequence) {
+void FailureReporter::report_probe(const program::Catalog& catalog, const ProbedSample& sample,
+                                   const std::optional<ProbeFailure>& failure) {
+  const auto append_probe_report = [&](const ProbeFailure& cause, std::string_view consequence) {
     state::AbandonRecord record = make_record(
         catalog,
-        {sample.key, sample.rule, sample.sampled_at, {}, {.criticality = failure.criticality}},
-        {failure.procedure},
-        fmt::format("{}, because a probe of {} has failed with {}", consequence, failure.procedure,
-                    to_string(failure.reason)));
+        {sample.key, sample.rule, sample.sampled_at, {}, {.criticality = cause.criticality}},
+        {cause.procedure},
+        fmt::format("{}, because a probe of {} has failed with {}", consequence, cause.procedure,
+                    to_string(cause.reason)));
     // It is not in ShardState::abandoned_actions, and must remove nothing there.
     record.action = {};
     append_report(record);
   };
   const std::pair episode(sample.key, sample.rule);
-  if (!sample.has_write) {
-    if (probe_failures_.try_emplace(episode, *sample.failure).second) {
-      append_probe_report(*sample.failure, "the episode stays open although it may have ended");
+  if (failure) {
+    if (probe_failures_.try_emplace(episode, *failure).second) {
+      append_probe_report(*failure, "the episode stays open although it may have ended");
     }
   } else if (const auto entry = probe_failures_.extract(episode)) {
     append_probe_report(entry.mapped(),
                         "the rule does not act on a sample that may start a new episode");
   }
+}
+
+void FailureReporter::watch_episode(ByteView sensor, program::RuleId rule) {
+  constexpr Duration kWatchInterval = std::chrono::seconds(5);
+  if (const auto [episode, is_new] = watched_episodes_.emplace(program::Key(sensor), rule);
+      is_new) {
+    watch_queue_.emplace_back(context_.node.now.monotonic + kWatchInterval, *episode);
+  }
+}
+
+std::vector<EpisodeId> FailureReporter::take_due_episodes(std::size_t max_count) {
+  std::vector<EpisodeId> episodes;
+  for (; episodes.size() < max_count && get_next_time() <= context_.node.now.monotonic;
+       watch_queue_.pop_front()) {
+    watched_episodes_.erase(episodes.emplace_back(std::move(watch_queue_.front().second)));
+  }
+  return episodes;
 }
 
 std::vector<std::pair<program::Key, program::RuleId>> FailureReporter::find_dropped_episodes(

@@ -34,9 +34,19 @@ class FailureReporter {
       const program::Catalog& catalog);
   [[nodiscard]] bool is_searching() const { return next_slot_.has_value(); }
 
-  /// For a `sample` whose probe has a write or a failure. Reports the first of consecutive
+  /// For a `sample` whose probe has a `failure`, or else a write. Reports the first of consecutive
   /// failures, and the first write after them, which may belong to a new overload.
-  void report_probe(const program::Catalog& catalog, const ProbedSample& sample);
+  void report_probe(const program::Catalog& catalog, const ProbedSample& sample,
+                    const std::optional<ProbeFailure>& failure);
+
+  /// Makes take_due_episodes() return an episode with a failure after a few seconds. Its sensor may
+  /// have fallen silent, so that no sample ends it.
+  void watch_episode(ByteView sensor, program::RuleId rule);
+  std::vector<EpisodeId> take_due_episodes(std::size_t max_count);
+  [[nodiscard]] MonotonicTime get_next_time() const {
+    return watch_queue_.empty() ? MonotonicTime::max() : watch_queue_.front().first;
+  }
+
   void on_episode_ended(ByteView sensor, program::RuleId rule) {
     if (!probe_failures_.empty()) [[unlikely]] {
       probe_failures_.erase({program::Key(sensor), rule});
@@ -55,6 +65,8 @@ class FailureReporter {
   site::Barrier applied_;
   /// For each episode whose latest probe has failed. A new leader reports the next failure again.
   absl::flat_hash_map<std::pair<program::Key, program::RuleId>, ProbeFailure> probe_failures_;
+  std::deque<std::pair<MonotonicTime, EpisodeId>> watch_queue_;
+  absl::flat_hash_set<EpisodeId> watched_episodes_;
   program::CatalogVersion searched_version_ = 0;
   std::optional<std::size_t> next_slot_;
 };

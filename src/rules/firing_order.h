@@ -47,6 +47,9 @@ class FiringOrder {
                                                            program::RuleId rule) const;
   /// Whether a firing of `rule` for the sensor waits for an earlier one.
   [[nodiscard]] bool has_waiter(ByteView key, program::RuleId rule) const;
+  [[nodiscard]] bool has_unapplied_late_result() const {
+    return handoffs_.has_unapplied_late_result();
+  }
   void on_episode_ended(ByteView key, program::RuleId rule);
   /// For the firings that have an EpisodeLink to a sensor of this site.
   void on_firing_logged(const state::Firing& firing);

@@ -113,7 +113,9 @@ void HandoffService::send_result(const TransactionId& id) {
   } else if (family != nullptr) {
     message.result = family->get_result();
     message.sequence = family->sequence;
-    if (family->is_root || (family->is_counted && family->progress.root.failure)) {
+    // A `once` rule needs only the reason of a failure without a write.
+    if (family->is_root || (family->is_counted && family->progress.root.failure) ||
+        message.result == state::FiringResult::kFailed) {
       message.progress = family->progress;
     }
   }
@@ -268,6 +270,7 @@ void HandoffService::handle_logged(ShardId sender, const site::HandoffLogged& me
     if (!message.result && firing.episode) {
       entry->second.stage = Stage::kConfirmed;
       entry->second.criticality = message.criticality;
+      entry->second.is_unknown = entry->second.is_unknown || message.progress;
       if (message.progress && !std::exchange(entry->second.has_logged_progress, true)) {
         context_.log.append_record(state::HandoffUnknownRecord{firing.id, message.progress});
       } else if (message.is_result_unknown) {
@@ -276,6 +279,9 @@ void HandoffService::handle_logged(ShardId sender, const site::HandoffLogged& me
       return;
     }
     log_result(message);
+    if (entry->second.is_unknown || firing.is_result_unknown()) {
+      late_result_ = {.entry_count = context_.log.get_appended_entry_count()};
+    }
     overdue_handoffs_.finish_handoff(message.id);
     outgoing_.erase(entry);
   }
@@ -309,6 +315,7 @@ void HandoffService::release_result(const TransactionId& id, std::uint64_t seque
 
 void HandoffService::mark_unknown(const state::Firing& firing) {
   if (firing.episode && !firing.is_result_unknown()) {
+    outgoing_.at(firing.id).is_unknown = true;
     context_.log.append_record(state::HandoffUnknownRecord{firing.id});
   }
 }

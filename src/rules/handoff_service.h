@@ -31,6 +31,10 @@ class HandoffService {
   void supersede_family(const txn::Transaction& member);
   /// Whether `id` has another home, which has not reported its result.
   [[nodiscard]] bool is_awaited(const TransactionId& id) const { return outgoing_.contains(id); }
+  /// Whether the state may still have a result as unknown although this leader has appended it.
+  [[nodiscard]] bool has_unapplied_late_result() const {
+    return !context_.log.is_passed(late_result_);
+  }
   void handle_handoff(ShardId source, site::Handoff& message);
   void handle_logged(ShardId sender, const site::HandoffLogged& message);
   void handle_release(ShardId sender, const site::HandoffRelease& message);
@@ -48,6 +52,8 @@ class HandoffService {
     Criticality criticality = 0;
     /// This term has logged the progress that came with an unknown result.
     bool has_logged_progress = false;
+    /// This term has appended a HandoffUnknownRecord.
+    bool is_unknown = false;
   };
 
   [[nodiscard]] site::Handoff make_handoff(const state::Firing& firing) const;
@@ -71,6 +77,8 @@ class HandoffService {
   txn::Coordinator& coordinator_;
   participant::FenceEnforcer& fences_;
   absl::flat_hash_map<TransactionId, Outgoing> outgoing_;
+  /// Covers the latest result of a firing that had an unknown one.
+  site::Barrier late_result_;
   HandedFamilies incoming_;
   OverdueHandoffMonitor overdue_handoffs_{context_};
   /// The roots from other sites whose child of this criticality needs a retry, which waits for the

@@ -226,6 +226,7 @@ Handling CatalogService::handle_define(const Caller& caller, const protocol::Def
 void CatalogService::start_append(const Caller& caller, const protocol::Define& request,
                                   Change& change, const ChangePointer& encoded) {
   change.warnings = list_deadline_warnings(*encoded);
+  std::ranges::copy(encoded->probe_warnings, std::back_inserter(change.warnings));
   if (!context_.node.shard_counts.empty()) {
     std::ranges::copy(encoded->shard_warnings, std::back_inserter(change.warnings));
   }

@@ -48,7 +48,7 @@ bool needs_saving(const program::Rule& rule, const state::Episode& episode) {
     return false;
   }
   return episode.progress.may_have_written() ||
-         (rule.repeat != program::RepeatPolicy::kUntilCommitted && !episode.is_interrupted);
+         (rule.repeat != program::RepeatPolicy::kUntilCommitted && !episode.is_due());
 }
 
 /// No result arrives after a restore. An unknown one counts as a write, and a running one, which is

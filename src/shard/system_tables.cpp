@@ -36,6 +36,10 @@ Value describe_warning(const TableSource& source, const program::Rule& rule) {
   if (const std::string_view defect = find_retry_defect(*source.catalog, rule); !defect.empty()) {
     warnings.emplace_back(defect);
   }
+  if (const std::string_view warning = find_probe_warning(*source.catalog, rule);
+      !warning.empty()) {
+    warnings.emplace_back(warning);
+  }
   return to_text(fmt::to_string(fmt::join(warnings, "; ")));
 }
 
@@ -87,11 +91,11 @@ SystemScan::Generator make_warning_generator(const TableSource& source) {
   return [source, next_id = program::RuleId{0}](SystemScan& scan) mutable {
     constexpr program::RuleId kNoRule = std::numeric_limits<program::RuleId>::max();
     const auto& infeasible = source.context.node.infeasible_rules;
-    const auto& unretryable = source.catalog->unretryable_rules;
+    const auto& warned = source.catalog->warned_rules;
     const auto first = infeasible.lower_bound(next_id);
-    const auto second = std::ranges::lower_bound(unretryable, next_id);
+    const auto second = std::ranges::lower_bound(warned, next_id);
     const program::RuleId id = std::min(first != infeasible.end() ? *first : kNoRule,
-                                        second != unretryable.end() ? *second : kNoRule);
+                                        second != warned.end() ? *second : kNoRule);
     if (id == kNoRule) {
       return false;
     }

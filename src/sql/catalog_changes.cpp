@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "program/code.h"
+#include "program/retry_shape.h"
 #include "program/rule_set.h"
 #include "sql/catalog_builder.h"
 #include "sql/rule_changes.h"
@@ -14,11 +15,11 @@ using program::CatalogChange;
 using program::Definition;
 
 constexpr std::size_t kMaxListedDeadlines = 20;
+constexpr std::size_t kMaxWarningCount = 20;
 constexpr std::size_t kMinObsoleteBytes = std::size_t{4} << 10U;
 
 /// Only a check's rows at its own shard can predict its children.
 std::vector<std::string> list_shard_warnings(const AppliedScript& applied) {
-  constexpr std::size_t kMaxWarningCount = 20;
   const program::Catalog& catalog = *applied.catalog;
   std::vector<std::string> warnings;
   for (const Definition& definition : applied.change.source.definitions) {
@@ -40,6 +41,24 @@ std::vector<std::string> list_shard_warnings(const AppliedScript& applied) {
             rule->name, plan->name, sensors.name));
         break;
       }
+    }
+  }
+  return warnings;
+}
+
+std::vector<std::string> list_probe_warnings(const AppliedScript& applied) {
+  const program::Catalog& catalog = *applied.catalog;
+  absl::flat_hash_set<std::uint32_t> ids;
+  for (const Definition& definition : applied.change.source.definitions) {
+    ids.insert(definition.id);
+  }
+  std::vector<std::string> warnings;
+  for (const program::RuleId id : catalog.warned_rules) {
+    const program::Rule& rule = *catalog.rules->find_rule(id);
+    if (const std::string_view warning = find_probe_warning(catalog, rule);
+        !warning.empty() && warnings.size() < kMaxWarningCount &&
+        (ids.contains(id) || ids.contains(catalog.find_procedure(rule.procedure)->id))) {
+      warnings.push_back(fmt::format(R"(rule "{}": {})", rule.name, warning));
     }
   }
   return warnings;
@@ -70,7 +89,8 @@ EncodedChange encode_change(const Catalog& previous, const AppliedScript& applie
                         .shortest_deadlines = list_shortest_deadlines(applied),
                         .rule_changes = list_rule_changes(previous, applied),
                         .changed_rights = program::list_changed_rights(previous, catalog),
-                        .shard_warnings = list_shard_warnings(applied)};
+                        .shard_warnings = list_shard_warnings(applied),
+                        .probe_warnings = list_probe_warnings(applied)};
   for (const auto& table : catalog.tables) {
     encoded.table_ids.push_back(table->id);
   }

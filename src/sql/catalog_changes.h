@@ -23,6 +23,8 @@ struct EncodedChange {
   std::vector<program::ArmingRights> changed_rights;
   /// For a cluster with several shards at a site: about new and changed rules.
   std::vector<std::string> shard_warnings;
+  /// The program::find_probe_warning() of the rules that it defines, or whose procedure it defines.
+  std::vector<std::string> probe_warnings;
 };
 
 /// Applies `script` to `catalog`, which `stored_bytes` of changes define. The result is complete if

@@ -45,7 +45,7 @@ void check_retry_shapes(Catalog& catalog, std::span<const program::RuleId> added
   std::vector<const Rule*> rules;
   if (previous != nullptr && previous->procedures == catalog.procedures) {
     catalog.retry_shapes = previous->retry_shapes;
-    std::vector<program::RuleId> ids(previous->unretryable_rules);
+    std::vector<program::RuleId> ids(previous->warned_rules);
     ids.insert(ids.end(), added_ids.begin(), added_ids.end());
     std::ranges::sort(ids);
     ids.erase(std::ranges::unique(ids).begin(), ids.end());
@@ -64,6 +64,9 @@ void check_retry_shapes(Catalog& catalog, std::span<const program::RuleId> added
       add_shape(catalog, contingency->procedure_name);
     }
     const std::string_view defect = find_retry_defect(catalog, *rule);
+    if (!defect.empty() || !find_probe_warning(catalog, *rule).empty()) {
+      catalog.warned_rules.push_back(rule->id);
+    }
     if (defect.empty()) {
       continue;
     }

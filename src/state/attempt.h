@@ -73,6 +73,9 @@ struct AttemptHeader {
   std::optional<TransactionId> parent;
 
   [[nodiscard]] ShardId get_home() const { return id.block.home; }
+  /// A probe has no effect, so it preempts nothing. It names itself as its parent.
+  void mark_probe() { parent = transaction; }
+  [[nodiscard]] bool is_probe() const { return parent == transaction; }
 };
 
 /// What a participant learns of a slot. An encoded program::SiteWork follows it, after its size.

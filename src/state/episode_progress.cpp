@@ -56,7 +56,7 @@ void MemberResults::add_failure(const Failure& added) {
   const auto get_rank = [](const Failure& value) {
     return std::pair(value.needs_report(), !value.has_contingency);
   };
-  if (!failure || get_rank(added) > get_rank(*failure)) {
+  if (!failure || failure->is_due_mark() || get_rank(added) > get_rank(*failure)) {
     failure = added;
   }
 }
@@ -170,7 +170,17 @@ void EpisodeProgress::start_root() {
   has_root_committed = false;
 }
 
-void EpisodeProgress::commit_root(bool is_contingency) {
+void EpisodeProgress::mark_skipped_keys(const RetryScope& scope, Criticality criticality) {
+  for (const RetryScope::Entry& entry : scope.entries) {
+    MemberResults* const results =
+        entry.state == KeyState::kUnknown ? find_results(entry.key) : nullptr;
+    if (results != nullptr && !results->has_written && !results->failure) {
+      results->failure = Failure::make_due_mark(criticality);
+    }
+  }
+}
+
+void EpisodeProgress::commit_root(bool is_contingency, const RetryScope& scope) {
   root.failure.reset();
   has_root_committed = true;
   if (is_fixed()) {
@@ -181,7 +191,8 @@ void EpisodeProgress::commit_root(bool is_contingency) {
     return entry.results.is_settled() && !entry.results.failure;
   });
   for (KeyProgress& entry : keys) {
-    entry.is_omitted = entry.results.is_settled();
+    entry.is_omitted =
+        entry.results.is_settled() && scope.find_state(entry.key) != KeyState::kUnknown;
   }
 }
 

@@ -31,7 +31,13 @@ struct Failure {
 
   bool operator==(const Failure&) const = default;
   /// One that is held off needs a retry, but no report: another firing has acted for it.
-  [[nodiscard]] bool needs_report() const { return reason != Reason::kHeldOff; }
+  [[nodiscard]] bool needs_report() const { return reason != Reason::kHeldOff && !is_due_mark(); }
+  /// A due mark stands for no transaction. It makes a member run again unless that writes: a key
+  /// that a firing has skipped as unknown, or the root of a policy other than until_committed.
+  static Failure make_due_mark(Criticality criticality) {
+    return {{}, Reason::kNotNeeded, criticality, true};
+  }
+  [[nodiscard]] bool is_due_mark() const { return reason == Reason::kNotNeeded; }
 };
 
 /// A child with its contingency and descendants, or the rule's action with its contingency.
@@ -45,6 +51,7 @@ struct MemberResults {
 
   [[nodiscard]] KeyState get_state() const;
   [[nodiscard]] bool is_settled() const { return running_count == 0 && unknown_count == 0; }
+  [[nodiscard]] bool has_due_mark() const { return failure && failure->is_due_mark(); }
   void add_failure(const Failure& added);
   /// Adds the write and the failure of `other`, but not its counts.
   void add_results(const MemberResults& other);
@@ -149,8 +156,12 @@ struct EpisodeProgress {
   [[nodiscard]] std::size_t estimate_heap_bytes() const;
 
   void start_root();
+  /// Gives a due mark to each key that a new root with `scope` must skip as unknown. Its late
+  /// result is for an earlier sample, so it satisfies the episode only if it is a write.
+  void mark_skipped_keys(const RetryScope& scope, Criticality criticality);
   /// Precedes the start_key() calls of its children, which replace the set unless that is fixed.
-  void commit_root(bool is_contingency);
+  /// The keys that `scope` has as unknown stay in the set, because the root could not start them.
+  void commit_root(bool is_contingency, const RetryScope& scope = {});
   /// Returns the results of `key`, which has no failure afterwards.
   MemberResults& start_key(ByteView key);
 

@@ -22,10 +22,17 @@ void remove_member(MemberResults& results, const EpisodeLink& link) {
   decrement_count(link.extension.is_result_unknown ? results.unknown_count : results.running_count);
 }
 
+/// Whether the same transaction on the same rows could commit later.
+bool is_transient(Reason reason) {
+  return reason == Reason::kOverload || reason == Reason::kSuperseded ||
+         reason == Reason::kDeadlineMissed || reason == Reason::kSiteUnreachable ||
+         reason == Reason::kConflict || reason == Reason::kLeaderChanged;
+}
+
 /// Adds what a root with another home has done, as if it had run at this site.
-void merge_root(EpisodeProgress& progress, const EpisodeProgress& remote) {
+void merge_root(EpisodeProgress& progress, const EpisodeProgress& remote, const RetryScope& scope) {
   if (remote.has_root_committed) {
-    progress.commit_root(remote.is_from_contingency);
+    progress.commit_root(remote.is_from_contingency, scope);
   }
   progress.root.add_results(remote.root);
   for (const KeyProgress& entry : remote.keys) {
@@ -89,6 +96,9 @@ std::optional<Episode> RowEpisodes::apply_record(const EpisodeRecord& record,
   }
   episode->last_fired_at = *record.fired_at;
   episode->is_interrupted = false;
+  if (episode->progress.root.has_due_mark()) {
+    episode->progress.root.failure.reset();
+  }
   episode->skipped_sample.clear();
   return ended;
 }
@@ -192,9 +202,17 @@ void MemberCounter::collect_failures(const Account& account, ByteView sensor, By
   }
 }
 
+const RetryScope& MemberCounter::get_scope(const Firing& root) const {
+  static const RetryScope kDefaultScope;
+  return state_.version.active >= kClusterVersion8 ? root.episode->extension.retry : kDefaultScope;
+}
+
 void MemberCounter::add_root(const Firing& root) {
   if (const Account account = find_account(root); account.progress != nullptr) {
     account.progress->start_root();
+    if (const RetryScope& scope = get_scope(root); !scope.entries.empty()) {
+      account.progress->mark_skipped_keys(scope, root.decode_info().criticality);
+    }
   }
 }
 
@@ -213,7 +231,8 @@ void MemberCounter::record_commit(const Firing& firing) {
     return;
   }
   if (const Account account = find_account(firing); account.progress != nullptr) {
-    account.progress->commit_root(firing.episode->role == MemberRole::kContingency);
+    account.progress->commit_root(firing.episode->role == MemberRole::kContingency,
+                                  get_scope(firing));
   }
 }
 
@@ -257,7 +276,17 @@ void MemberCounter::record_interruption(const Firing& firing) {
   }
 }
 
+void MemberCounter::record_uncounted_failure(const Firing& firing, Reason reason) {
+  Episode* const episode = is_transient(reason) && state_.version.active >= kClusterVersion8
+                               ? find_uncounted_episode(firing)
+                               : nullptr;
+  if (episode != nullptr && episode->has_all_writes && !episode->progress.root.failure) {
+    episode->progress.root.failure = Failure::make_due_mark(0);
+  }
+}
+
 void MemberCounter::record_failure(const Firing& firing, Reason reason, bool has_contingency) {
+  record_uncounted_failure(firing, reason);
   if (firing.lineage.is_interrupted()) {
     record_interruption(firing);
   }
@@ -283,7 +312,8 @@ void MemberCounter::settle_member(const Firing& firing, FiringResult result) {
     if (account.episode != nullptr) {
       account.episode->written_at = account.episode->last_fired_at;
     }
-  } else if (result != FiringResult::kNoWrite && !account.results->failure) {
+  } else if (result != FiringResult::kNoWrite &&
+             (!account.results->failure || account.results->has_due_mark())) {
     // A home that runs data format 5 reports the failure itself.
     account.results->failure = {firing.id, Reason::kNone, firing.decode_info().criticality};
   }
@@ -291,6 +321,9 @@ void MemberCounter::settle_member(const Firing& firing, FiringResult result) {
 }
 
 void MemberCounter::settle_handoff(const Firing& firing, const EpisodeProgress& progress) {
+  if (progress.root.failure) {
+    record_uncounted_failure(firing, progress.root.failure->reason);
+  }
   const Account account = find_account(firing);
   if (account.results == nullptr) {
     return;
@@ -307,7 +340,7 @@ void MemberCounter::settle_handoff(const Firing& firing, const EpisodeProgress& 
       }
     }
   } else if (remove_member(*account.results, link); link.is_root()) {
-    merge_root(*account.progress, progress);
+    merge_root(*account.progress, progress, get_scope(firing));
   } else {
     account.results->add_results(progress.root);
   }

@@ -120,6 +120,10 @@ class MemberCounter {
   /// Returns the episode of a firing whose policy is not until_committed, or nullptr.
   Episode* find_uncounted_episode(const Firing& firing);
   void record_interruption(const Firing& firing);
+  /// Keeps a `once` rule due if `firing` has failed for a `reason` that may pass.
+  void record_uncounted_failure(const Firing& firing, Reason reason);
+  /// Returns the scope of `root`, or the default one before cluster version 8.
+  [[nodiscard]] const RetryScope& get_scope(const Firing& root) const;
   /// Remembers that a firing of another policy may have written, in case its rule is replaced.
   void record_uncounted_write(const Firing& firing);
 

@@ -70,6 +70,8 @@ struct Episode {
   WallTime restored_at;
 
   [[nodiscard]] bool is_pending() const { return kind == EpisodeKind::kPending; }
+  /// Whether a `once` rule fires again at a newer sample, unless it may have written.
+  [[nodiscard]] bool is_due() const { return is_interrupted || progress.root.has_due_mark(); }
 };
 
 /// The fields of an EpisodeLink that a first firing at its sensor's site does not need.

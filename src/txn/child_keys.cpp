@@ -3,25 +3,36 @@
 #include <xxhash.h>
 
 #include "state/action_key.h"
+#include "txn/key_matching.h"
 
 namespace firmdb::txn {
+
+bool is_counted_child(const Transaction& parent, const program::Trigger& trigger) {
+  return (!trigger.is_shadow || parent.lineage.is_shadow()) &&
+         (!trigger.error || trigger.contingency);
+}
+
+ChildKeyBuilder::ChildKeyBuilder(const Transaction& root, SiteId default_site, ByteWriter& scratch)
+    : root_(root),
+      shape_(get_retry_shape(*root.catalog, root.info.procedure)),
+      default_site_(default_site),
+      scratch_(scratch) {
+  if (const state::RetryScope& scope = root.episode->extension.retry; scope.is_fixed) {
+    for (const program::Trigger& trigger : root.attempt.run->effects.triggers) {
+      retry_keys_.push_back(is_counted_child(root, trigger) ? make_key(trigger) : Bytes());
+    }
+    match_changed_keys(scope, retry_keys_);
+  }
+}
 
 bool ChildKeyBuilder::assign_key(const program::Trigger& trigger,
                                  std::optional<state::EpisodeLink>& link) {
   const state::RetryScope& scope = root_.episode->extension.retry;
-  link->action_key = make_key(trigger);
-  if (!root_.probe) {
-    // The child of a rule on a durable table belongs to the root's write, which no retry repeats.
-    return !trigger.rule.empty() || scope.allows_start(link->action_key);
-  }
-  const std::optional<state::KeyState> state = scope.find_state(link->action_key);
-  link->extension.is_result_unknown = state == state::KeyState::kUnknown;
-  // Any other child may be the only one that still sees the overload, such as a second stage.
-  if (!scope.is_incomplete &&
-      (state == state::KeyState::kFailed || state == state::KeyState::kRunning)) {
-    link.reset();
-  }
-  return true;
+  link->action_key = scope.is_fixed
+                         ? retry_keys_.at(&trigger - root_.attempt.run->effects.triggers.data())
+                         : make_key(trigger);
+  // The child of a rule on a durable table belongs to the root's write, which no retry repeats.
+  return root_.probe || !trigger.rule.empty() || scope.allows_start(link->action_key);
 }
 
 Bytes ChildKeyBuilder::make_key(const program::Trigger& trigger) {

@@ -9,6 +9,7 @@
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
 #include "txn/outdated_block.h"
+#include "txn/probe.h"
 
 namespace firmdb::txn {
 namespace {
@@ -231,7 +232,7 @@ void Coordinator::finish_transaction(Transaction& transaction, Status status, Er
   if (transaction.probe) {
     Probe& probe = *transaction.probe;
     if (status == Status::kCommitted) {
-      probe.callback(std::move(probe.result));
+      probe.callback(take_probe_result(context_, transaction));
     } else {
       probe.callback(std::move(error));
     }

@@ -23,11 +23,29 @@ bool is_within_data_deadline(const Transaction& child, WallTime data_deadline) {
               [&](const TransactionInfo& info) { return info.deadline < data_deadline; }));
 }
 
+bool has_built_children(const Transaction& child) {
+  return child.attempt.run && child.attempt.run->completion.has_children();
+}
+
 /// A failure or an attempt without writes is cheap to repeat after the parent's commit.
 bool is_in_progress(const Transaction& child) {
   return child.stage != Stage::kAwaitingParent &&
-         (child.attempt.header.id.has_slot() || !child.attempt.run ||
-          !child.attempt.run->completion.has_children());
+         (child.attempt.header.id.has_slot() || !has_built_children(child));
+}
+
+/// Gives a predicted `child` the idempotency key of its logged `firing`, which its descendants
+/// inherit. Returns false if one of them has another key already.
+bool try_adopt_key(Transaction& child, const state::Firing& firing) {
+  if (!child.episode || !firing.episode) {
+    return !child.episode && !firing.episode;
+  }
+  if (child.episode->action_key == firing.episode->action_key) {
+    return true;
+  }
+  auto link = std::make_shared<state::EpisodeLink>(*child.episode);
+  link->action_key = firing.episode->action_key;
+  child.episode = std::move(link);
+  return !has_built_children(child);
 }
 
 }  // namespace
@@ -65,7 +83,8 @@ void Coordinator::adopt_predicted_children(Transaction& check) {
   run.completion.visit_children([&](const state::Firing& firing) {
     const auto predicted = std::ranges::find(predicted_children, firing.id,
                                              [](const auto& child) { return child.firing.id; });
-    if (predicted != predicted_children.end() && is_same_firing(firing, predicted->firing)) {
+    if (predicted != predicted_children.end() && is_same_firing(firing, predicted->firing) &&
+        try_adopt_key(*transactions_.find(firing.id), firing)) {
       predicted->triggered_lineage = firing.lineage;
     }
   });

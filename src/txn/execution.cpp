@@ -8,6 +8,7 @@
 #include "site/client_timestamp.h"
 #include "txn/conflict_errors.h"
 #include "txn/coordinator.h"
+#include "txn/probe.h"
 
 namespace firmdb::txn {
 
@@ -94,6 +95,8 @@ void Execution::begin_attempt(Transaction& transaction) {
   attempt.header.criticality = transaction.to_attempt_criticality(transaction.get_criticality());
   if (transaction.parent_state != ParentState::kLogged) {
     attempt.header.parent = transaction.info.parent;
+  } else if (transaction.probe) [[unlikely]] {
+    attempt.header.mark_probe();
   }
   attempt.timestamp = context_.log.assign_timestamp();
   ++transaction.timeline.attempt_count;
@@ -181,6 +184,7 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
       .is_final = !is_interactive || transaction.client->mode == ExecuteMode::kCommit,
       .newer_catalog =
           transaction.catalog != catalogs_.get_latest() ? catalogs_.get_latest() : nullptr,
+      .is_probe = transaction.probe != nullptr,
       .skipped_sites = transaction.skipped_sites,
       .shard_counts = context_.node.shard_counts,
       .can_return_late = transaction.client != nullptr};
@@ -406,6 +410,9 @@ void Execution::request_rows(Transaction& transaction, bool is_first_round) {
     return;
   }
   transaction.stage = Stage::kReading;
+  if (transaction.probe) [[unlikely]] {
+    extend_probe_deadline(context_, transaction);
+  }
   if (!skipper_.begin_round(transaction)) {
     return;
   }

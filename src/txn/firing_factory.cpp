@@ -30,13 +30,6 @@ state::EpisodeLink make_child_link(const state::EpisodeLink& parent) {
                         .fences = parent.extension.fences}};
 }
 
-/// A live episode neither waits for a shadow rule's firing nor counts its writes, and it does not
-/// count a child that has nothing but an error.
-bool is_counted_child(const Transaction& parent, const program::Trigger& trigger) {
-  return (!trigger.is_shadow || parent.lineage.is_shadow()) &&
-         (!trigger.error || trigger.contingency);
-}
-
 /// The origin of a step. It takes the delay out of `trigger`.
 FiringOrigin make_step_origin(FiringOrigin origin, program::Trigger& trigger) {
   const Duration delay = *std::exchange(trigger.delay, std::nullopt);

@@ -207,6 +207,10 @@ struct ClientRequest {
 struct ProbeResult {
   bool has_written = false;
   std::vector<state::Firing> children;
+  /// No reading or site that it has skipped was usable after this site time. The epoch if none.
+  WallTime skipped_until;
+  /// Probe::extension.
+  Duration extension{};
 };
 
 /// It gets the error of a probe that did not run to its end, and must not call the Coordinator.
@@ -215,6 +219,8 @@ using ProbeCallback = std::function<void(std::variant<ProbeResult, Error>)>;
 struct Probe {
   ProbeCallback callback;
   ProbeResult result;
+  /// What extend_probe_deadline() has added.
+  Duration extension{};
 };
 
 /// What Admission knows about a transaction.
