@@ -68,7 +68,8 @@ std::string format_cast(Oid oid) {
     // Clients have no numeric values, and a double would lose digits.
     return "::text::numeric";
   }
-  const std::optional<Type> type = find_fixed_size_type(oid);
+  std::optional<Type> type = find_fixed_size_type(oid);
+  type = type ? type : find_array_type(oid);
   return type ? fmt::format("::{}", program::get_type_name(*type)) : "";
 }
 

@@ -22,34 +22,46 @@ struct WireType {
   Oid oid;
   Type type;
   std::int16_t size;
+  /// Of an array of it, or 0.
+  Oid array_oid = 0;
 };
+
+constexpr Oid kOidOid = 26;
+constexpr Oid kOidArrayOid = 1028;
 
 /// The first entry of each Type is the one that results use.
 constexpr auto kWireTypes = std::to_array<WireType>({
-    {16, Type::kBoolean, 1},
-    {21, Type::kSmallint, 2},
-    {23, Type::kInteger, 4},
-    {20, Type::kBigint, 8},
-    {701, Type::kDouble, 8},
-    {25, Type::kText, -1},
-    {1184, Type::kTimestamp, 8},
-    {1186, Type::kInterval, 16},
+    {16, Type::kBoolean, 1, 1000},
+    {21, Type::kSmallint, 2, 1005},
+    {23, Type::kInteger, 4, 1007},
+    {20, Type::kBigint, 8, 1016},
+    {701, Type::kDouble, 8, 1022},
+    {25, Type::kText, -1, 1009},
+    {1184, Type::kTimestamp, 8, 1185},
+    {1186, Type::kInterval, 16, 1187},
     {18, session::kCharType, -1},
     {1009, session::kTextArrayType, -1},
-    {700, Type::kDouble, 4},  // real
-    {kLocalTimestampOid, Type::kTimestamp, 8},
-    {kDateOid, Type::kTimestamp, 4},
-    {19, Type::kText, -1},    // name
-    {705, Type::kText, -1},   // unknown
-    {1042, Type::kText, -1},  // character
-    {1043, Type::kText, -1},  // character varying
-    {kNumericOid, Type::kText, -1},
+    {kOidArrayOid, session::kOidArrayType, -1},
+    {700, Type::kDouble, 4, 1021},  // real
+    {kLocalTimestampOid, Type::kTimestamp, 8, 1115},
+    {kDateOid, Type::kTimestamp, 4, 1182},
+    {kOidOid, Type::kInteger, 4, kOidArrayOid},
+    {19, Type::kText, -1, 1003},    // name
+    {705, Type::kText, -1},         // unknown
+    {1042, Type::kText, -1, 1014},  // character
+    {1043, Type::kText, -1, 1015},  // character varying
+    {kNumericOid, Type::kText, -1, 1231},
 });
 
 constexpr WallTime kPostgresEpoch = std::chrono::sys_days(std::chrono::year(2000) / 1 / 1);
 
 const WireType& get_wire_type(Type type) {
   return *std::ranges::find(kWireTypes, type, &WireType::type);
+}
+
+/// Unlike program::is_array_type(), it is false for the types of catalog queries.
+bool is_program_array(Type type) {
+  return program::is_array_type(type) && type <= program::get_array_type(Type::kMaxValue);
 }
 
 void append_sized_integer(std::string& output, std::int64_t value, Type type) {
@@ -191,9 +203,26 @@ Value parse_local_time(std::string_view text, Oid oid, absl::TimeZone zone) {
                 : parse_text(Type::kTimestamp, text, zone);
 }
 
-/// The array types of those in kWireTypes.
-constexpr auto kArrayOids = std::to_array<Oid>(
-    {1000, 1005, 1007, 1016, 1021, 1022, 1009, 1003, 1014, 1015, 1115, 1182, 1185, 1187, 1231});
+/// Returns nullptr unless `oid` is that of an array.
+const WireType* find_element_type(Oid oid) {
+  const auto* const found = std::ranges::find(kWireTypes, oid, &WireType::array_oid);
+  return oid != 0 && found != kWireTypes.end() ? found : nullptr;
+}
+
+/// Gives the elements of the array `literal` the offsets that they would have as parameters.
+std::string resolve_time_array(std::string_view literal, Oid element_oid, absl::TimeZone zone) {
+  check_encoding(literal);
+  std::optional<Row> elements = program::parse_array(literal);
+  if (!elements) {
+    return std::string(literal);  // The node reports it.
+  }
+  for (Value& element : *elements) {
+    if (const auto* const text = std::get_if<std::string>(&element)) {
+      element = decode_parameter(*text, Format::kText, element_oid, Type::kTimestamp, zone);
+    }
+  }
+  return program::format_array(*elements);
+}
 
 /// Returns the literal of a binary array.
 std::string decode_array(std::string_view bytes, absl::TimeZone zone) {
@@ -201,7 +230,7 @@ std::string decode_array(std::string_view bytes, absl::TimeZone zone) {
   const auto dimension_count = reader.read_integer<std::uint32_t>();
   reader.read_integer<std::uint32_t>();  // Whether it has a NULL.
   const auto element_oid = reader.read_integer<Oid>();
-  if (dimension_count > 1 || element_oid == 0 || std::ranges::count(kArrayOids, element_oid) > 0) {
+  if (dimension_count > 1 || element_oid == 0 || find_element_type(element_oid) != nullptr) {
     throw SqlError(sqlstate::kFeatureNotSupported, "an array has only one dimension");
   }
   Row elements;
@@ -220,11 +249,22 @@ std::string decode_array(std::string_view bytes, absl::TimeZone zone) {
 
 }  // namespace
 
-Oid get_type_oid(Type type) { return get_wire_type(type).oid; }
+Oid get_type_oid(Type type) {
+  return is_program_array(type) ? get_wire_type(program::get_element_type(type)).array_oid
+                                : get_wire_type(type).oid;
+}
+
+std::optional<Type> find_array_type(Oid oid) {
+  const WireType* const element = find_element_type(oid);
+  return element != nullptr && element->oid != kNumericOid
+             ? std::optional(program::get_array_type(element->type))
+             : std::nullopt;
+}
 
 std::optional<Type> find_fixed_size_type(Oid oid) {
   const auto* found = std::ranges::find(kWireTypes, oid, &WireType::oid);
-  return found != kWireTypes.end() && found->size > 0 ? std::optional(found->type) : std::nullopt;
+  return found != kWireTypes.end() && found->size > 0 && oid != kOidOid ? std::optional(found->type)
+                                                                        : std::nullopt;
 }
 
 std::int16_t get_type_size(Type type) { return get_wire_type(type).size; }
@@ -250,6 +290,15 @@ void append_field(std::string& output, const Value& value, Type type, Format for
 Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid, Type inferred_type,
                        absl::TimeZone zone) {
   const Oid oid = declared_oid != 0 ? declared_oid : get_type_oid(inferred_type);
+  const WireType* const element = find_element_type(oid);
+  if (format == Format::kBinary && element != nullptr) {
+    return decode_array(bytes, zone);
+  }
+  if (inferred_type == program::get_array_type(Type::kTimestamp)) {
+    const bool has_time_type = element != nullptr && element->type == Type::kTimestamp;
+    return resolve_time_array(bytes, has_time_type ? element->oid : 0, zone);
+  }
+  inferred_type = program::get_client_type(inferred_type);
   const auto* wire_type = std::ranges::find(kWireTypes, oid, &WireType::oid);
   const bool is_known = wire_type != kWireTypes.end() && wire_type->type <= Type::kMaxValue;
   const bool has_fixed_size = is_known && wire_type->size > 0;
@@ -266,9 +315,6 @@ Value decode_parameter(std::string_view bytes, Format format, Oid declared_oid, 
   }
   if (format == Format::kText) {
     return parse_text(has_fixed_size ? wire_type->type : inferred_type, bytes, zone);
-  }
-  if (std::ranges::count(kArrayOids, oid) > 0) {
-    return decode_array(bytes, zone);
   }
   if (!is_known) {
     throw SqlError(sqlstate::kFeatureNotSupported,

@@ -21,6 +21,8 @@ enum class Format : std::uint16_t { kText, kBinary };
 Oid get_type_oid(Type type);
 /// nullopt for strings, numerics and unknown types.
 std::optional<Type> find_fixed_size_type(Oid oid);
+/// nullopt unless `oid` is that of an array of a known type other than numeric.
+std::optional<Type> find_array_type(Oid oid);
 /// -1 for a variable size.
 std::int16_t get_type_size(Type type);
 

@@ -235,6 +235,15 @@ Datum cast_to_array(Execution& execution, std::string_view literal, Type type) {
                          : store_literal(execution, format_array(to_row(elements)));
 }
 
+std::optional<Row> parse_array(std::string_view literal) {
+  Execution execution;
+  execution.max_steps = SIZE_MAX;
+  const Type type = get_array_type(Type::kText);
+  const Datum array = cast_to_array(execution, literal, type);
+  return array.is_known() ? std::optional(to_row(list_elements(execution, array, type)))
+                          : std::nullopt;
+}
+
 Datum normalize_zeros(Execution& execution, Datum array) {
   // No other token ends in -0: an exponent is never 0.
   return store_literal(execution, absl::StrReplaceAll({array.text, array.text_bytes},

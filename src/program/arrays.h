@@ -10,6 +10,9 @@ namespace firmdb::program {
 /// The literal of `elements`, such as {1,NULL,"a b"}.
 std::string format_array(const Row& elements);
 
+/// Returns the texts and NULLs in any `literal`, or nullopt if it is malformed.
+std::optional<Row> parse_array(std::string_view literal);
+
 /// Converts any literal to the canonical one of the array type `type`.
 Datum cast_to_array(Execution& execution, std::string_view literal, Type type);
 

@@ -10,6 +10,38 @@
 namespace firmdb::program {
 namespace {
 
+/// Withholds the rows that the caller may not select, since the branches of a run reveal them.
+class PermittedSource final : public ReadSource {
+ public:
+  PermittedSource(const ExecutionContext& context, ReadSource& source)
+      : context_(context), source_(source) {}
+
+  std::optional<StoredRows> read_rows(const ReadRequest& request) override {
+    const TableId table = get_table_id(request.range.begin);
+    if (const Role* const role = context_.role;
+        !denied_table_ && role != nullptr && !role->is_administrator && table != kRuleArmingTable &&
+        !role->readable_tables.contains(table)) {
+      denied_table_ = table;
+    }
+    return denied_table_ ? std::nullopt : source_.read_rows(request);
+  }
+
+  [[nodiscard]] std::optional<Error> find_denial() const {
+    if (!denied_table_) {
+      return std::nullopt;
+    }
+    return Error{Reason::kPermissionDenied,
+                 fmt::format("permission denied for table {}: EXPLAIN needs SELECT on each table "
+                             "that the statement reads",
+                             context_.catalog->find_table(*denied_table_)->name)};
+  }
+
+ private:
+  const ExecutionContext& context_;
+  ReadSource& source_;
+  std::optional<TableId> denied_table_;
+};
+
 /// Repeats the rounds of a real call: a row of another site arrives in the run after its request.
 class RoundSource final : public ReadSource {
  public:
@@ -101,10 +133,11 @@ ExecutionResult explain_program(const Program& program, const Row& arguments,
   traced.predictions = &predictions;
   traced.paged_scans = nullptr;
   traced.trace = &run.trace;
+  PermittedSource permitted(context, source);
   ExecutionResult report;
   for (std::size_t cell_count = SIZE_MAX; cell_count != predictions.size();) {
     cell_count = predictions.size();
-    run_rounds(program, arguments, traced, source, effects, run);
+    run_rounds(program, arguments, traced, permitted, effects, run);
     report.step_count = run.result.step_count;
     if (report.step_count > context.max_steps) {
       report.status = ExecutionStatus::kFailed;
@@ -113,8 +146,10 @@ ExecutionResult explain_program(const Program& program, const Row& arguments,
       return report;
     }
     if (run.result.status == ExecutionStatus::kNeedsRows ||
-        !read_speculated_cells(traced, source, run.effects)) {
-      report.status = ExecutionStatus::kNeedsRows;
+        !read_speculated_cells(traced, permitted, run.effects)) {
+      const std::optional<Error> denial = permitted.find_denial();
+      report.status = denial ? ExecutionStatus::kFailed : ExecutionStatus::kNeedsRows;
+      report.error = denial.value_or(Error());
       return report;
     }
   }

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "program/arrays.h"
 #include "program/code.h"
 #include "program/time_text.h"
 #include "program/timestamp_parser.h"
@@ -23,6 +24,38 @@ std::optional<WallTime> parse_local_time(std::string_view text) {
   return parsed && !parsed->has_offset ? std::optional(parsed->time) : std::nullopt;
 }
 
+bool has_timestamps(Type type) {
+  return type == Type::kTimestamp || type == program::get_array_type(Type::kTimestamp);
+}
+
+/// Returns the elements of `literal` if it is an array, and otherwise `literal` alone.
+Row list_values(std::string_view literal) {
+  return program::parse_array(literal).value_or(Row{std::string(literal)});
+}
+
+std::optional<WallTime> find_local_time(const Value& value) {
+  const auto* const text = std::get_if<std::string>(&value);
+  return text != nullptr ? parse_local_time(*text) : std::nullopt;
+}
+
+bool has_local_time(std::string_view literal) {
+  return std::ranges::any_of(list_values(literal),
+                             [](const Value& value) { return find_local_time(value).has_value(); });
+}
+
+/// `literal` is a timestamp, or an array of them.
+std::string resolve_local_times(std::string_view literal, absl::TimeZone zone) {
+  Row values = list_values(literal);
+  for (Value& value : values) {
+    if (const std::optional<WallTime> local_time = find_local_time(value)) {
+      value =
+          program::format_timestamp(get_or_throw(program::resolve_local_time(*local_time, zone)));
+    }
+  }
+  return parse_local_time(literal) ? std::get<std::string>(values.front())
+                                   : program::format_array(values);
+}
+
 /// A U&'...' literal, which the scanner does not count as a string.
 bool is_unicode_string(const sql::Token& token) {
   return token.text.starts_with("U&'") || token.text.starts_with("u&'");
@@ -33,13 +66,13 @@ bool is_unicode_string(const sql::Token& token) {
                        static_cast<std::uint32_t>(position)});
 }
 
-/// Returns the string literals that became timestamps, by descending position. The compiler adds an
-/// untyped node of that type to the pool for each.
+/// Returns the string literals that became timestamps or arrays of them, by descending position.
+/// The compiler adds an untyped node of that type to the pool for each.
 std::map<std::size_t, std::string_view, std::greater<>> list_timestamp_literals(
     const program::ExpressionPool& pool) {
   std::map<std::size_t, std::string_view, std::greater<>> literals;
   for (const Expression& node : pool.nodes) {
-    if (node.is_untyped && node.type == Type::kTimestamp) {
+    if (node.is_untyped && has_timestamps(node.type)) {
       literals.emplace(node.position, node.constant.get_text());
     }
   }
@@ -62,8 +95,8 @@ bool may_have_local_times(std::string_view query) {
 
 std::string add_offsets(std::string query, const program::Program& compiled, absl::TimeZone zone) {
   for (const Expression& node : compiled.code->pool.nodes) {
-    if (node.operation == Operation::kCast && node.type == Type::kTimestamp &&
-        node.operands.front()->type == Type::kText) {
+    if (node.operation == Operation::kCast && has_timestamps(node.type) &&
+        !has_timestamps(node.operands.front()->type)) {
       throw_zone_error(
           "a cast from text to timestamptz runs in UTC, not in the session's time zone; pass a "
           "literal or a parameter of type timestamptz",
@@ -71,8 +104,7 @@ std::string add_offsets(std::string query, const program::Program& compiled, abs
     }
   }
   for (const auto& [position, literal] : list_timestamp_literals(compiled.code->pool)) {
-    const std::optional<WallTime> local_time = parse_local_time(literal);
-    if (!local_time) {
+    if (!has_local_time(literal)) {
       continue;
     }
     const std::string quoted = fmt::format("'{}'", literal);
@@ -80,13 +112,12 @@ std::string add_offsets(std::string query, const program::Program& compiled, abs
       throw_zone_error(fmt::format("timestamp {} needs plain single quotes or an offset", quoted),
                        position);
     }
-    const WallTime time = get_or_throw(program::resolve_local_time(*local_time, zone));
     constexpr std::string_view kDateCast = "::date";
     if (const std::size_t end = position - 1 + quoted.size();
         absl::AsciiStrToLower(query.substr(end, kDateCast.size())) == kDateCast) {
       query.replace(end, kDateCast.size(), "::timestamptz");
     }
-    query.replace(position, literal.size(), program::format_timestamp(time));
+    query.replace(position, literal.size(), resolve_local_times(literal, zone));
   }
   return query;
 }
@@ -99,7 +130,7 @@ void check_no_local_times(std::string_view script) {
     // Splitting also finds the strings inside a procedure's body.
     const absl::string_view text(token.text.data(), token.text.size());
     for (const absl::string_view part : absl::StrSplit(text, absl::ByAnyChar("'$"))) {
-      if (const std::string_view literal(part.data(), part.size()); parse_local_time(literal)) {
+      if (const std::string_view literal(part.data(), part.size()); has_local_time(literal)) {
         throw_zone_error(fmt::format("definitions are compiled in UTC, not in the session's time "
                                      "zone; add an offset to '{}'",
                                      literal),

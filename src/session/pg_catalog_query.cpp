@@ -337,6 +337,23 @@ bool is_catalog_query(const Node& node) {
   return false;
 }
 
+/// Answers the recursive query by which asyncpg looks up the array types of a statement.
+PgCatalogQuery make_array_type_query() {
+  PgCatalogQuery query{
+      R"(SELECT _array, 'pg_catalog', '_' || _name, 'b', NULL, _oid, ',', NULL, NULL, NULL, 0, NULL,
+                _sql_name, NULL FROM _type
+         WHERE _array IN (SELECT value FROM json_each('[' || trim(?1, '{}') || ']')))",
+      {kOidArrayType}};
+  query.columns = {{"oid", kBigint},         {"ns", kText},
+                   {"name", kText},          {"kind", kCharType},
+                   {"basetype", kBigint},    {"elemtype", kBigint},
+                   {"elemdelim", kCharType}, {"range_subtype", kBigint},
+                   {"attrtypoids", kText},   {"attrnames", kText},
+                   {"depth", kInteger},      {"basetype_name", kText},
+                   {"elemtype_name", kText}, {"range_subtype_name", kText}};
+  return query;
+}
+
 }  // namespace
 
 std::optional<PgCatalogQuery> translate_catalog_query(const sql::Statement& statement) {
@@ -344,6 +361,9 @@ std::optional<PgCatalogQuery> translate_catalog_query(const sql::Statement& stat
       statement.command_tag == "SELECT" ? absl::AsciiStrToLower(statement.text) : "";
   if (!absl::StrContains(text, "pg_") && !absl::StrContains(text, "current_schema")) {
     return std::nullopt;
+  }
+  if (text.starts_with("with recursive typeinfo_tree(")) {
+    return make_array_type_query();
   }
   return get_or_throw(sql::catch_compile_error([&] {
     const sql::ParseTree tree(statement.text, 1);

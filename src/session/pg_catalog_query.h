@@ -8,6 +8,8 @@ namespace firmdb::session {
 /// Only results of catalog queries have these types. A text array's value is a JSON string.
 inline constexpr Type kTextArrayType{0x80};
 inline constexpr Type kCharType{0x81};
+/// Only a parameter has it. Its value is an array literal.
+inline constexpr Type kOidArrayType{0x82};
 
 struct PgCatalogQuery {
   std::string sqlite_text;

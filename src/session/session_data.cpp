@@ -41,13 +41,10 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
   options.schema_digest = statement_catalog_ ? get_schema_digest(statement_catalog_) : 0;
   TransactionResult result =
       BlockingClient(client_).execute_sql(statement.text, std::move(parameters), options);
-  if (result.decision.status != Status::kCommitted) {
+  // A success without its late rows would look as if no row had matched.
+  if (result.decision.status != Status::kCommitted ||
+      result.decision.error.reason == Reason::kResultUnavailable) {
     throw SqlError(result.id, result.decision);
-  }
-  if (result.decision.error.reason == Reason::kResultUnavailable) {
-    // A client would take an error for a failed commit, and might repeat the statement.
-    frontend.send_warning(fmt::format("no rows are returned: {} (transaction {})",
-                                      result.decision.error.message, to_string(result.id)));
   }
   warn_of_failed_sensors(result.decision, frontend);
   return std::move(result.decision.result);

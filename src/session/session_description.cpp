@@ -71,7 +71,10 @@ StatementDescription Session::describe_statement(const sql::Statement& statement
   StatementDescription description{query.program->parameter_types, query.program->result_columns,
                                    get_schema_digest(query.catalog)};
   for (std::size_t index = 0; index < description.parameter_types.size(); ++index) {
-    if (query.program->code->parameters[index].is_sum_operand) {
+    const program::Parameter& parameter = query.program->code->parameters[index];
+    if (program::is_array_type(parameter.type)) {
+      description.parameter_types[index] = parameter.type;
+    } else if (parameter.is_sum_operand) {
       description.parameter_types[index] = Type::kText;
       description.numeric_parameters.push_back(index);
     }

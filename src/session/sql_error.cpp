@@ -5,7 +5,8 @@
 namespace firmdb::session {
 
 std::string_view get_sqlstate(Status status, Reason reason) {
-  if (status == Status::kOutcomeUnknown) {
+  // A client must not repeat the transaction in either case.
+  if (status == Status::kOutcomeUnknown || reason == Reason::kResultUnavailable) {
     return "08007";
   }
   switch (reason) {

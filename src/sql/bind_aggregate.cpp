@@ -12,6 +12,8 @@ struct AggregateInput {
   bool is_distinct = false;
   /// The result of array_agg().
   Type array_type = Type::kText;
+  /// Expression::is_numeric of its argument.
+  bool is_numeric = false;
 };
 
 /// Returns a reference to the aggregate's cell in the row of a group.
@@ -65,6 +67,16 @@ std::optional<Operation> find_moments_result(std::string_view name) {
   return name == "regr_slope" ? std::optional(Operation::kRegressionSlope) : std::nullopt;
 }
 
+/// `arguments` are those of stddev() or regr_slope(). Only the latter rounds them to doubles.
+const Expression* make_moments(Scope& scope, ExpressionList arguments) {
+  for (const Expression*& argument : arguments) {
+    if (arguments.size() > 1 || !program::is_number_type(argument->type)) {
+      argument = coerce_expression(scope, argument, Type::kDouble);
+    }
+  }
+  return make_operation(scope, Operation::kMoments, Type::kText, std::move(arguments));
+}
+
 AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name) {
   node.check_fields({"funcname", "funcformat", "args", "agg_distinct", "agg_filter",
                      name == "count" ? "agg_star" : ""});
@@ -80,12 +92,8 @@ AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name)
     node.throw_error("{}() takes {}", name,
                      name == "regr_slope" ? "two arguments" : "one argument");
   }
-  const Expression* value =
-      find_moments_result(name)
-          ? make_operation(scope, Operation::kMoments, Type::kText,
-                           {coerce_expression(scope, arguments.front(), Type::kDouble),
-                            coerce_expression(scope, arguments.back(), Type::kDouble)})
-          : resolve_untyped(scope, arguments.front());
+  const Expression* value = find_moments_result(name) ? make_moments(scope, arguments)
+                                                      : resolve_untyped(scope, arguments.front());
   Type array_type = Type::kText;
   if (name == "array_agg") {
     std::tie(value, array_type) = make_array_item(scope, value);
@@ -97,7 +105,8 @@ AggregateInput bind_input(Scope& scope, const Node& node, std::string_view name)
   if (value->columns == 0 && has_outer_value(value)) {
     node.throw_unsupported("an aggregate in a subquery over only the columns of an outer query");
   }
-  return {value, static_cast<bool>(node["agg_distinct"]), array_type};
+  return {value, static_cast<bool>(node["agg_distinct"]), array_type,
+          arguments.front()->is_numeric};
 }
 
 }  // namespace
@@ -123,9 +132,11 @@ const Expression* try_bind_aggregate(Scope& scope, const Node& node) {
         {add_aggregate(scope, input, {Operation::kMergeMoments, {}, Type::kText, argument})});
   }
   if (name == "array_agg") {
-    return make_operation(
+    Expression* const array = make_operation(
         scope, Operation::kArrayOfItems, input.array_type,
         {add_aggregate(scope, input, {Operation::kAppendItems, {}, Type::kText, argument})});
+    array->is_numeric = input.is_numeric;
+    return array;
   }
   if (name == "min" || name == "max") {
     check_ordered_type(argument->type, node.get_position());

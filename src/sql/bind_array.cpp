@@ -19,7 +19,21 @@ Type get_storable_type(const Expression& element) {
 
 const Expression* make_singleton(Scope& scope, const Expression* element) {
   const auto [item, type] = make_array_item(scope, element);
-  return make_operation(scope, Operation::kArrayOfItems, type, {item});
+  Expression* const array = make_operation(scope, Operation::kArrayOfItems, type, {item});
+  array->is_numeric = element->is_numeric;
+  return array;
+}
+
+/// As require_array(), where nothing else gives the type of the elements.
+const Expression* require_typed_array(Scope& scope, const Expression* array) {
+  const bool is_text_by_default = array->operation == Operation::kVariable &&
+                                  scope.default_text_parameters.contains(array->index);
+  if ((array->is_untyped || is_text_by_default) && !scope.catalog.is_compiling_stored_definition) {
+    throw_error(array->position,
+                "the type of the array's elements cannot be inferred; add a cast, such as "
+                "::float8[] or ::text[]");
+  }
+  return require_array(scope, array, Type::kText);
 }
 
 }  // namespace
@@ -75,10 +89,12 @@ const Expression* bind_subscript(Scope& scope, const Node& node) {
   if (indexes.size() != 1 || !indexes[0]["uidx"] || indexes[0]["is_slice"]) {
     node.throw_unsupported("a slice, a field selection or a second subscript");
   }
-  const Expression* const array =
-      require_array(scope, bind_expression(scope, node["arg"]), Type::kText);
-  return make_operation(scope, Operation::kSubscript, get_element_type(array->type),
-                        {array, bind_typed(scope, indexes[0]["uidx"], Type::kBigint)});
+  const Expression* const array = require_typed_array(scope, bind_expression(scope, node["arg"]));
+  Expression* const element =
+      make_operation(scope, Operation::kSubscript, get_element_type(array->type),
+                     {array, bind_typed(scope, indexes[0]["uidx"], Type::kBigint)});
+  element->is_numeric = array->is_numeric;
+  return element;
 }
 
 const Expression* make_array_concatenation(Scope& scope, const Expression* left,
@@ -130,17 +146,19 @@ CompiledQuery compile_unnest(Scope& scope, const Node& node) {
   const Node name = target ? target["name"] : node["alias"]["aliasname"];
   CompiledQuery compiled;
   Query& query = *compiled.query;
-  const auto add_column = [&](std::string_view column_name, Type type) {
-    query.outputs.push_back(make_column(scope, type, query.cell_count++, call.get_position()));
+  const auto add_column = [&](std::string_view column_name, Type type, bool is_numeric) {
+    Expression* const column = make_column(scope, type, query.cell_count++, call.get_position());
+    column->is_numeric = is_numeric;
+    query.outputs.push_back(column);
     compiled.columns.push_back({std::string(column_name), type});
   };
   for (const Expression* array : arrays) {
-    query.unnested_arrays.push_back(require_array(scope, array, Type::kText));
+    query.unnested_arrays.push_back(require_typed_array(scope, array));
     add_column(name && arrays.size() == 1 ? name.get_text() : "unnest",
-               get_element_type(query.unnested_arrays.back()->type));
+               get_element_type(query.unnested_arrays.back()->type), array->is_numeric);
   }
   if (node["ordinality"]) {
-    add_column("ordinality", Type::kBigint);
+    add_column("ordinality", Type::kBigint, false);
   }
   return compiled;
 }

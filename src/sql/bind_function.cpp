@@ -86,6 +86,9 @@ const Expression* try_bind_polymorphic(Scope& scope, const Node& node, std::stri
                            make_constant(scope, Type::kInteger, program::make_integer(*index), 0)});
   }
   if (name == "cardinality" && arguments.size() == 1) {
+    if (is_untyped_parameter(*arguments[0])) {
+      scope.default_text_parameters.insert(arguments[0]->index);
+    }
     return make_operation(scope, kCardinality, Type::kInteger,
                           {require_array(scope, arguments[0], Type::kText)});
   }

@@ -25,10 +25,17 @@ const Table& add_derived_source(Scope& scope, const Node& node) {
   if (node["lateral"]) {
     node.throw_unsupported("LATERAL");
   }
-  // It sees the enclosing queries, but not the other tables of its FROM clause.
-  std::vector<RowSource> row_sources = std::exchange(scope.row_sources, {});
+  // A subquery sees only the enclosing queries. A function also sees the earlier tables of its FROM
+  // clause, except in a stored definition, which may have been accepted without them.
+  std::vector<RowSource> row_sources = scope.row_sources;
+  if (node["subquery"] || scope.catalog.is_compiling_stored_definition) {
+    scope.row_sources.clear();
+  }
   CompiledQuery compiled = compile_subquery(scope, node["subquery"] ? node["subquery"] : node);
   scope.row_sources = std::move(row_sources);
+  if (std::ranges::any_of(compiled.query->unnested_arrays, &Expression::columns)) {
+    node.throw_unsupported("unnest() of another table of its FROM clause, which is LATERAL,");
+  }
 
   const auto table = std::make_shared<program::DerivedTable>();
   table->name =
@@ -58,8 +65,9 @@ Node find_counted_select(const Node& statement, const Table& table) {
     return {};
   }
   const Node select = statement["fromClause"].get_items()[0]["subquery"];
+  const Query& query = *static_cast<const program::DerivedTable&>(table).query;
   const bool keeps_row_count =
-      !static_cast<const program::DerivedTable&>(table).query->is_grouped &&
+      !query.is_grouped && query.unnested_arrays.empty() &&
       !has_any_field(select, {"distinctClause", "limitCount", "limitOffset", "lockingClause"});
   return keeps_row_count ? select : Node();
 }

@@ -83,7 +83,7 @@ const Expression* assign_type(Scope& scope, const Expression& untyped, Type type
   if (untyped.constant.is_null()) {
     return make_constant(scope, type, {}, untyped.position);
   }
-  if (type == Type::kTimestamp) {
+  if (type == Type::kTimestamp || type == program::get_array_type(Type::kTimestamp)) {
     // No expression uses this node. It lets a session find the literal after constant folding.
     make_constant(scope, type, untyped.constant, untyped.position)->is_untyped = true;
   }
@@ -173,7 +173,8 @@ Expression* make_operation(Scope& scope, Operation operation, Type type, Express
   const bool is_constant = std::ranges::all_of(operands, [](const Expression* operand) {
     return operand->operation == Operation::kConstant;
   });
-  node.is_numeric = type == Type::kBigint && std::ranges::any_of(operands, &Expression::is_numeric);
+  node.is_numeric = (type == Type::kBigint || type == program::get_array_type(Type::kBigint)) &&
+                    std::ranges::any_of(operands, &Expression::is_numeric);
   set_operands(node, std::move(operands));
   const bool is_costly =
       operation == Operation::kLike ||
@@ -214,7 +215,8 @@ Type get_wider_type(Type left, Type right) {
 }
 
 bool is_numeric(const Expression& expression) {
-  return expression.type == kNumericType || expression.is_numeric;
+  return expression.type == kNumericType ||
+         (expression.is_numeric && expression.type == Type::kBigint);
 }
 
 bool is_untyped_parameter(const Expression& expression) {
@@ -222,7 +224,10 @@ bool is_untyped_parameter(const Expression& expression) {
 }
 
 void mark_sum_parameters(Scope& scope, std::span<const Expression* const> operands) {
-  if (std::ranges::none_of(operands, &Expression::is_numeric) ||
+  const auto is_sum = [](const Expression* operand) {
+    return operand->is_numeric && operand->type == Type::kBigint;
+  };
+  if (std::ranges::none_of(operands, is_sum) ||
       std::ranges::count(operands, Type::kDouble, &Expression::type) > 0) {
     return;
   }
@@ -261,7 +266,8 @@ const Expression* coerce_expression(Scope& scope, const Expression* expression, 
   }
   // A stored definition may pass a quotient of sums, which was a bigint when it was accepted.
   const bool is_former_integer = scope.catalog.is_compiling_stored_definition &&
-                                 source == kNumericType && type == Type::kBigint;
+                                 ((source == kNumericType && type == Type::kBigint) ||
+                                  (is_number_array(source) && is_number_array(type)));
   if (!can_cast(source, type, context) && !is_former_integer) {
     throw_error(expression->position, "expected type {}, but the expression has type {}",
                 program::get_type_name(type), program::get_type_name(source));

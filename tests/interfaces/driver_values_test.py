@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import subprocess
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 
 import asyncpg
@@ -224,3 +224,56 @@ class ShellTest(DriverTestCase):
                 rows = self.connection.execute("DELETE FROM feeder RETURNING note").fetchall()
                 self.assertEqual([row[0] for row in rows], expected)
                 self.assertEqual(result.returncode, 0 if expected else 1)
+
+
+class ArrayParameterTest(DriverTestCase):
+    def test_array_has_its_declared_type(self) -> None:
+        for placeholder in ("%t", "%b"):
+            query = f"SELECT max(mw) FROM unnest({placeholder}) AS mw"
+            self.assertEqual(self.fetch_value(query, [10.5, 9.5, 100.0]), 100.0)
+            self.assertEqual(self.fetch_value(query, [10, 9, 100]), 100)
+        self.assertEqual(self.fetch_value("SELECT %s || %s", [1], [2]), "{1,2}")
+        self.assertEqual(self.fetch_value("SELECT 2.5 = ANY (%s)", [Decimal("2.5")]), True)
+
+    def test_times_in_an_array_are_in_the_zone_of_the_session(self) -> None:
+        self.connection.execute("SET timezone = 'Europe/Berlin'")
+        query = "SELECT timestamptz '2025-03-04 09:00Z' = ANY ({})"
+        local_times = [None, datetime(2025, 3, 4, 10)]
+        for array, *parameters in (
+            ("%t", local_times),
+            ("%b", local_times),
+            ("%s", ["2025-03-04 10:00"]),
+            ("%s", '{"2025-03-04 08:00-01"}'),
+            ("'{NULL, 2025-03-04 10:00}'",),
+            ("""'{"2025-03-04 10:00"}'::timestamptz[]""",),
+        ):
+            self.assertEqual(self.fetch_value(query.format(array), *parameters), True, array)
+        for statement in (
+            "SELECT ARRAY[note]::timestamptz[] FROM feeder",
+            "CREATE PROCEDURE f(OUT t timestamptz[]) LANGUAGE plpgsql AS "
+            "$$ BEGIN t := '{2025-03-04 10:00}'; END $$",
+        ):
+            with self.assertRaisesRegex(psycopg.DataError, "in UTC"):
+                self.connection.execute(statement)
+
+    def test_asyncpg_passes_a_list_of_each_type(self) -> None:
+        values = {
+            "boolean": True,
+            "smallint": 1,
+            "integer": 2,
+            "bigint": 2**60,
+            "float8": 0.5,
+            "text": 'a "b"',
+            "timestamptz": datetime(2025, 3, 4, tzinfo=UTC),
+            "interval": timedelta(seconds=3),
+        }
+
+        async def pass_lists() -> None:
+            address = f"postgresql://admin:{self.password}@127.0.0.1:{self.port}/firmdb"
+            connection = await asyncpg.connect(address)
+            for name, value in values.items():
+                rows = await connection.fetch(f"SELECT unnest($1::{name}[])", [value, None])
+                self.assertEqual([row[0] for row in rows], [value, None])
+            await connection.close()
+
+        asyncio.run(pass_lists())

@@ -68,16 +68,15 @@ class ReturningTest(GatewayTestCase):
         wait_until(lambda: self.client.get_outcome(result.transaction_id).reason == "none")
         self.assertEqual(self.client.get_outcome(result.transaction_id).result.rows, [(11,)])
 
-    def test_gateway_warns_of_late_rows_and_explain_has_them(self):
+    def test_gateway_reports_late_rows_and_explain_has_them(self):
         self.add_feeder(3)
-        warnings = []
         with psycopg.connect(self.format_connection_string(), autocommit=True) as connection:
-            connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
             connection.execute("SET deadline = '3s'")
-            with self.delay_writes(3):
-                cursor = connection.execute(INCREMENT.format(3))
-            self.assertEqual((cursor.statusmessage, cursor.fetchall()), ("UPDATE 1", []))
-        (warning,) = warnings
-        self.assertIn("has committed", warning)
-        command = [EXECUTABLE, "explain", "-C", self.cluster_file, warning.split()[-1].rstrip(")")]
+            with self.delay_writes(3), self.assertRaises(psycopg.Error) as raised:
+                connection.execute(INCREMENT.format(3))
+        self.assertEqual(raised.exception.sqlstate, "08007")
+        self.assertIn("has committed", raised.exception.diag.message_primary)
+        _, transaction_id, status = raised.exception.diag.message_detail.split(maxsplit=2)
+        self.assertEqual(status, "committed (result_unavailable)")
+        command = [EXECUTABLE, "explain", "-C", self.cluster_file, transaction_id.rstrip(":")]
         wait_until(lambda: "returned       (11)" in run_program(*command).stdout)

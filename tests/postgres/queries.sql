@@ -194,3 +194,19 @@ DELETE FROM line WHERE site = 2 AND id = ANY ('{1,2,3}')
 SELECT sum(n), (SELECT count(*) FROM line) FROM bus
 
 SELECT site, round(stddev(ratio)::numeric, 9)::text, round(regr_slope(n, id)::numeric, 9)::text, round(stddev(n)::numeric, 9)::text FROM bus GROUP BY site ORDER BY 1
+
+SELECT count(*) FROM (SELECT unnest('{4,5,6}'::int[])) a
+
+SELECT count(*) FROM (SELECT unnest('{}'::int[])) a
+
+SELECT (array_agg(total))[1] / 16, (ARRAY[1, max(total)])[2] / 16 FROM (SELECT sum(8::bigint) AS total) s
+
+SELECT (SELECT max(x) FROM unnest(ARRAY[total, 1]) AS x) / 16 FROM (SELECT sum(8::bigint) AS total) s
+
+SELECT stddev(ns), stddev(DISTINCT ns * 0.5)
+FROM unnest('{1741078800000000001,1741078800000000031,1741078800000000061}'::bigint[]) AS ns
+
+SELECT stddev(DISTINCT mw) FROM unnest('{0,-0,1,-1}'::float8[]) AS mw
+
+SELECT site, id FROM bus WHERE site::bigint = ANY ('{0,1.5,2}'::float8[]) AND id = ANY ('{1,2.0,2.5}'::float8[])
+ORDER BY 1, 2
