@@ -17,7 +17,8 @@ during an upgrade, and activating there would send version 8 messages to nodes t
 
 A site that is added to a finalized cluster also gets the version in this way, which used to need another finalization. `spec/first_version.pml` checks both cases.
 
-**Limit.** Site 0 sees the builds only of the nodes that it has sessions with. Another node of the old build in a new cluster stops as a follower, and as a leader gets no catalog.
+**Limit.** Site 0 sees the builds only of the nodes that it has sessions with. Another node of the old build in a new cluster stops as a follower, and as a leader is
+[ignored and named](bugs/operator_old_site_runs_without_catalog.md).
 
 **Mistake.** A shard that is being recovered admits only a list of message types, and the list lacked the new message. Every recovery hung at the catalog copy,
 which the existing tests showed.

@@ -134,7 +134,8 @@ void ReplicatedShard::on_message(PeerId peer, ByteView message, Instant now) {
                    ? handle_client_message(peer, message)
                    : channel == Channel::kForwarded && forward_client_request(peer, message);
   } else if (const NodeId sender = to_node_id(peer); sender.get_shard() != node_.id.get_shard()) {
-    is_valid = channel == Channel::kSite && handle_site_message(sender, message);
+    is_valid = channel == Channel::kSite && (!versions_.admit_sender(sender, state_->version) ||
+                                             handle_site_message(sender, message));
   } else if (channel == Channel::kForwarded) {
     is_valid = handle_forwarded_message(sender, message);
   } else if (channel == Channel::kVersion) {

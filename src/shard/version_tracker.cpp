@@ -17,26 +17,34 @@ bool VersionTracker::handle_notice(ByteView message) {
   return notice.has_value();
 }
 
+bool VersionTracker::admit_sender(NodeId sender, const state::VersionRecord& applied) {
+  if (find_max_version(sender).value_or(applied.active) >= applied.active) [[likely]] {
+    return true;
+  }
+  rejected_senders_.insert(sender);
+  return false;
+}
+
 void VersionTracker::send_notices() {
   if (stored_version_ == supported_.min || node_.now.monotonic < next_notice_at_) {
     return;
   }
   next_notice_at_ = node_.now.monotonic + kNoticeInterval;
   for (const ReplicaIndex replica : node_.get_own_topology().get_replicas()) {
-    if (find_max_version(replica).value_or(stored_version_) < stored_version_) {
-      node_.network.send_message(to_peer_id(make_node_id(node_.id.get_shard(), replica)),
+    const NodeId member = make_node_id(node_.id.get_shard(), replica);
+    if (find_max_version(member).value_or(stored_version_) < stored_version_) {
+      node_.network.send_message(to_peer_id(member),
                                  encode_bytes(VersionNotice{.accepted = stored_version_}),
                                  {.priority = kControlPriority});
     }
   }
 }
 
-std::optional<ClusterVersion> VersionTracker::find_max_version(ReplicaIndex replica) const {
-  if (replica == node_.id.replica) {
+std::optional<ClusterVersion> VersionTracker::find_max_version(NodeId node) const {
+  if (node == node_.id) {
     return supported_.max;
   }
-  const std::optional<SessionVersion> session =
-      node_.network.get_session_version(to_peer_id(make_node_id(node_.id.get_shard(), replica)));
+  const std::optional<SessionVersion> session = node_.network.get_session_version(to_peer_id(node));
   return session ? std::optional(session->peer_max_version) : std::nullopt;
 }
 
@@ -63,7 +71,8 @@ std::optional<std::string> VersionTracker::find_refusal(const protocol::AdvanceV
   }
   members.insert(node_.id.replica);
   for (const ReplicaIndex replica : members) {
-    if (const std::optional<ClusterVersion> max_version = find_max_version(replica);
+    if (const std::optional<ClusterVersion> max_version =
+            find_max_version(make_node_id(node_.id.get_shard(), replica));
         max_version < request.version) {
       return fmt::format("node {}.{} {}", node_.id.get_shard(), replica,
                          max_version ? fmt::format("supports only versions up to {}", *max_version)
@@ -85,6 +94,15 @@ void VersionTracker::describe_versions(const state::VersionRecord& applied,
   status.versions = {supported_.max, applied.accepted, applied.active};
   status.metrics.push_back({"firmdb_version_supported", {}, static_cast<double>(supported_.max)});
   status.metrics.push_back({"firmdb_version_active", {}, static_cast<double>(applied.active)});
+  for (const NodeId node : rejected_senders_) {
+    if (const ClusterVersion max_version = find_max_version(node).value_or(applied.active);
+        max_version < applied.active) {
+      status.warnings.push_back(fmt::format(
+          "node {}.{} supports only versions up to {}, and is ignored because the cluster uses "
+          "version {}: install the newer release",
+          node.get_shard(), node.replica, max_version, applied.active));
+    }
+  }
 }
 
 }  // namespace firmdb::shard

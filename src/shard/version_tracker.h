@@ -32,6 +32,9 @@ class VersionTracker {
   }
   /// Returns false if `message` is no VersionNotice.
   bool handle_notice(ByteView message);
+  /// Returns false if `sender`, a node of another shard, could not read the messages of `applied`.
+  /// Its messages must then be dropped, so that its shard counts as unreachable.
+  [[nodiscard]] bool admit_sender(NodeId sender, const state::VersionRecord& applied);
   /// For a leader that serves. Call it in each poll.
   void send_notices();
 
@@ -49,8 +52,8 @@ class VersionTracker {
   void describe_versions(const state::VersionRecord& applied, protocol::StatusReply& status) const;
 
  private:
-  /// nullopt if this replica has no session with `replica`.
-  [[nodiscard]] std::optional<ClusterVersion> find_max_version(ReplicaIndex replica) const;
+  /// nullopt if this replica has no session with `node`.
+  [[nodiscard]] std::optional<ClusterVersion> find_max_version(NodeId node) const;
 
   site::NodeContext& node_;
   replication::LogStore& store_;
@@ -59,6 +62,8 @@ class VersionTracker {
   /// Also counts the notices.
   ClusterVersion required_version_ = supported_.min;
   MonotonicTime next_notice_at_;
+  /// The nodes that admit_sender() has rejected. They may have been upgraded since.
+  absl::btree_set<NodeId> rejected_senders_;
 };
 
 }  // namespace firmdb::shard

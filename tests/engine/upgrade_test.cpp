@@ -112,6 +112,31 @@ TEST_F(UpgradeTest, OldBinaryOnAnEmptyDiskStopsThoughItCannotReadItsLeader) {
   commit_calls(1);
 }
 
+// Such a site has joined after the finalization, or after a new cluster's first definitions.
+TEST_F(UpgradeTest, SiteThatLacksTheActiveVersionIsUnreachableAndNamed) {
+  const auto install_at_last_site = [&](bool has_next_version) {
+    for (Node* node : cluster.list_replicas(3)) {
+      restart_node(*node, has_next_version);
+    }
+    run_for(1s);
+  };
+  install_at_last_site(false);
+  for (const bool should_activate : {false, true}) {
+    for (SiteId site = 0; site < 3; ++site) {
+      EXPECT_EQ(request_version(site, should_activate), "");
+    }
+  }
+  run_for(1s);
+  const auto names_old_node = Contains(testing::ContainsRegex("node 3.. supports only versions"));
+  EXPECT_THAT(get_leader(0).get_shard().get_status().warnings, names_old_node);
+  EXPECT_THAT(run_sql(0, "SELECT * FROM feeder WHERE site = 3"), testing::Not(is_committed()));
+  EXPECT_THAT(run_sql(0, "DELETE FROM feeder WHERE site = 1"), is_committed());
+
+  install_at_last_site(true);
+  EXPECT_THAT(get_leader(0).get_shard().get_status().warnings, testing::Not(names_old_node));
+  EXPECT_THAT(run_sql(0, "SELECT * FROM feeder WHERE site = 3"), is_committed());
+}
+
 TEST_F(UpgradeTest, OnlyTheDivergedFollowerWarns) {
   Node& follower = get_follower();
   follower.get_options().extension.apply_record = skip_next_record;

@@ -230,6 +230,14 @@ class MixedClusterTest(unittest.TestCase):
         self.check_transfers()
         self.check_old_build_is_refused()
 
+    def test_status_names_an_old_site_that_joins_a_new_cluster(self) -> None:
+        self.start_nodes(NEW_BUILD, NODES[:6])
+        client = self.enterContext(firmdb.Client(self.cluster_file))
+        self.wait_until(lambda: client.apply_definitions("CREATE ROLE viewer"))
+        self.start_nodes(OLD_BUILD, NODES[6:])
+        expected = rf"node 2\.\d supports only versions up to {OLD_VERSION}"
+        self.wait_until(lambda: self.assertRegex(self.run_command("status").stdout, expected))
+
     def test_new_cluster_needs_no_finalization(self) -> None:
         self.start_nodes(NEW_BUILD, NODES)
         self.wait_until(self.read_nodes)
