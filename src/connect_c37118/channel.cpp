@@ -70,6 +70,9 @@ double Channel::read_value(ByteView block) const {
     case Quantity::kRocof:
     case Quantity::kAnalog: {
       const double number = read_number(block, offset_);
+      if (is_float_ && quantity_ == Quantity::kFrequency && number < kMinFrequencyHz) {
+        return kAbsent;
+      }
       return is_float_ ? number : origin_ + (factor_ * number);
     }
     default:

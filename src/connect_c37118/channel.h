@@ -22,6 +22,9 @@ enum class Quantity : std::uint8_t {
   kDigital,
 };
 
+/// A lower float is absent: some devices send 0 without a signal, and some the deviation from FNOM.
+inline constexpr double kMinFrequencyHz = 10;
+
 struct Source {
   Quantity quantity = Quantity::kTime;
   /// A name, ignoring case, or "#N" for the Nth channel of its kind.

@@ -21,8 +21,6 @@ constexpr auto kQuantityNames =
 /// A time error of 26 us is a total vector error of 1% at 60 Hz.
 constexpr double kDefaultMaxTimeErrorUs = 26;
 constexpr Duration kDefaultTimeout = std::chrono::seconds(2);
-/// A device flags a change of configuration for one minute, so no shorter outage can hide one.
-constexpr Duration kDefaultSpontaneousTimeout = std::chrono::seconds(55);
 
 /// The keys that a stream inherits from the file, and a unit from its stream.
 struct RowKeys {
@@ -134,7 +132,7 @@ class MappingReader {
   void read_stream(const TomlValue& location, TomlTable& entry, const RowKeys& inherited) {
     StreamMapping& stream = mapping_.streams.emplace_back();
     read_address(location, entry, stream);
-    stream.timeout = stream.port != 0 ? kDefaultTimeout : kDefaultSpontaneousTimeout;
+    stream.timeout = kDefaultTimeout;
     if (const auto timeout = entry.find_value("timeout_ms")) {
       stream.timeout = timeout->get_milliseconds(100, 3'600'000);
     }

@@ -107,7 +107,10 @@ void Stream::close_connection(std::string_view error_kind, std::string_view caus
   is_established_ = false;
   is_connected_ = 0;
   last_progress_time_.reset();
-  decoder_.reset_stream();
+  // A spontaneous stream has no connection, and its CFG-2 frame may have just arrived.
+  if (mapping_.port != 0) {
+    decoder_.reset_stream();
+  }
 }
 
 }  // namespace firmdb::connect::c37118

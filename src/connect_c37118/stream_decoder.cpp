@@ -8,6 +8,8 @@ namespace firmdb::connect::c37118 {
 namespace {
 
 constexpr std::size_t kMaxHeldFrames = 32;
+/// A device flags a change of configuration for one minute, so a longer silence can hide one.
+constexpr Duration kMaxSilence = std::chrono::seconds(55);
 
 /// Devices round a reporting instant such as 1/60 s differently, and in different time bases. A
 /// fraction within one step of an instant becomes that instant, so that their timestamps are equal.
@@ -36,16 +38,32 @@ StreamDecoder::StreamDecoder(const StreamMapping& mapping, Metrics& metrics, Row
 }
 
 void StreamDecoder::reset_stream() {
-  is_configured_ = false;
+  discard_configuration();
   partial_frame_.clear();
-  held_frames_.clear();
+}
+
+void StreamDecoder::discard_configuration() {
+  configuration_body_.clear();
+  is_current_ = false;
+  is_next_configuration_current_ &= mapping_.port == 0;
+  drop_frames(preceding_frames_, preceding_frames_.size());
+  drop_frames(held_frames_, held_frames_.size());
 }
 
 void StreamDecoder::send_requests() {
-  if (!is_configured_) {
-    send_command_(Command::kSendConfiguration);
-  } else if (!change_bits_) {
+  if (configuration_body_.empty() || !held_frames_.empty()) {
+    request_configuration();
+  } else if (needs_start_command_) {
     send_command_(Command::kStartData);
+  }
+}
+
+void StreamDecoder::request_configuration() {
+  is_request_pending_ = true;
+  if (mapping_.port != 0) {
+    // A reply can directly precede an announced change.
+    is_next_configuration_current_ = false;
+    send_command_(Command::kSendConfiguration);
   }
 }
 
@@ -87,32 +105,61 @@ void StreamDecoder::receive_frame(ByteView bytes, WallTime arrived_at) {
       throw FrameError(fmt::format("IDCODE is {} instead of {}", frame.stream_id, mapping_.id));
     }
     if (frame.type == FrameType::kConfiguration) {
-      adopt_configuration(frame.body);
-    } else if (frame.type != FrameType::kData) {
-      return;
-    } else if (check_configuration(frame)) {
-      decode_data(frame, arrived_at);
-    } else {
-      held_frames_.push_back({Bytes(bytes), arrived_at});
-      if (held_frames_.size() > (mapping_.port == 0 ? 0 : kMaxHeldFrames)) {
-        held_frames_.pop_front();
-        metrics_.report_error(mapping_.name, "configuration",
-                              "dropped a data frame while waiting for a CFG-2 frame");
-      }
+      check_continuity(arrived_at);
+      receive_configuration(frame.body);
+    } else if (frame.type == FrameType::kData) {
+      check_continuity(arrived_at);
+      receive_data(bytes, frame, arrived_at);
     }
   } catch (const FrameError& error) {
     metrics_.report_error(mapping_.name, "frame", error.what());
   }
 }
 
+void StreamDecoder::check_continuity(WallTime arrived_at) {
+  const Duration silence = std::chrono::abs(
+      arrived_at - std::exchange(last_arrived_at_, arrived_at).value_or(arrived_at));
+  if (silence > std::min(mapping_.timeout, kMaxSilence) && silence > 3 * get_frame_period()) {
+    discard_configuration();
+  }
+}
+
+void StreamDecoder::receive_configuration(ByteView body) {
+  is_request_pending_ = false;
+  const bool is_identical = !configuration_body_.empty() && body == configuration_body_;
+  if (!is_identical) {
+    adopt_configuration(body);
+  }
+  if (held_frames_.empty()) {
+    is_current_ |= is_next_configuration_current_;
+    return;
+  }
+  const auto run_start =
+      std::find_if_not(held_frames_.rbegin(), held_frames_.rend(), [this](const HeldFrame& held) {
+        return !held.has_change_bit && is_unflagged(decode_frame(held.bytes));
+      }).base();
+  is_current_ = run_start != held_frames_.end();
+  is_next_configuration_current_ = is_current_;
+  if (is_identical) {
+    decode_frames(held_frames_);
+  } else {
+    // A spontaneous stream's frames have waited too long to be of use.
+    drop_frames(held_frames_,
+                mapping_.port == 0 ? held_frames_.size() : run_start - held_frames_.begin());
+    preceding_frames_ = std::exchange(held_frames_, {});
+  }
+}
+
 void StreamDecoder::adopt_configuration(ByteView body) {
   // If this one is invalid, the previous one may still be outdated.
-  const bool was_configured = std::exchange(is_configured_, false);
+  configuration_body_.clear();
+  const bool was_current = std::exchange(is_current_, false);
+  drop_frames(preceding_frames_, preceding_frames_.size());
   const Configuration configuration = decode_configuration(body);
-  is_configured_ = true;
+  configuration_body_ = body;
+  is_current_ = was_current;
   time_base_ = configuration.time_base;
   data_rate_ = configuration.data_rate;
-  change_bits_.reset();
   block_offsets_.clear();
   body_bytes_ = 0;
   for (const UnitConfiguration& unit : configuration.units) {
@@ -122,58 +169,59 @@ void StreamDecoder::adopt_configuration(ByteView body) {
   for (UnitDecoder& unit : units_) {
     unit.bind_channels(configuration);
   }
-  if (!was_configured) {
-    send_command_(Command::kStartData);
-  }
-  decode_held_frames();
+  needs_start_command_ = true;
+  send_command_(Command::kStartData);
 }
 
-void StreamDecoder::decode_held_frames() {
-  // The configuration describes the frames after the last change of their size or bits.
-  const std::deque<HeldFrame> held_frames = std::exchange(held_frames_, {});
-  auto first = held_frames.end();
-  for (; first != held_frames.begin(); --first) {
-    const Frame frame = decode_frame(std::prev(first)->bytes);
-    if (frame.body.size() != body_bytes_ ||
-        (change_bits_ && *change_bits_ != read_change_bits(frame))) {
-      metrics_.report_error(mapping_.name, "configuration",
-                            fmt::format("dropped {} data frames of an earlier configuration",
-                                        first - held_frames.begin()));
-      break;
-    }
-    change_bits_ = read_change_bits(frame);
+void StreamDecoder::receive_data(ByteView bytes, const Frame& frame, WallTime arrived_at) {
+  needs_start_command_ = false;
+  if (is_current_ && is_unflagged(frame)) {
+    decode_frames(preceding_frames_);
+    decode_data(frame, arrived_at);
+    return;
   }
-  for (; first != held_frames.end(); ++first) {
-    decode_data(decode_frame(first->bytes), first->arrived_at);
-  }
-}
-
-std::vector<bool> StreamDecoder::read_change_bits(const Frame& frame) const {
-  std::vector<bool> bits(block_offsets_.size());
-  for (std::size_t index = 0; index < bits.size(); ++index) {
-    bits[index] = (load_big_endian<std::uint16_t>(frame.body, block_offsets_[index]) &
-                   kConfigurationChangeBit) != 0;
-  }
-  return bits;
-}
-
-bool StreamDecoder::check_configuration(const Frame& frame) {
-  if (!is_configured_) {
-    return false;
-  }
-  if (frame.body.size() != body_bytes_) {
+  if (!configuration_body_.empty() && frame.body.size() != body_bytes_) {
     metrics_.report_error(mapping_.name, "frame",
                           fmt::format("a data frame has {} bytes of data instead of {}",
                                       frame.body.size(), body_bytes_));
-    is_configured_ = false;
-  } else {
-    // The standard of 2005 sets the bit after a change, and that of 2011 clears it then.
-    std::vector<bool> bits = read_change_bits(frame);
-    is_configured_ = !change_bits_ || *change_bits_ == bits;
-    change_bits_ = std::move(bits);
+    configuration_body_.clear();
   }
-  send_requests();
-  return is_configured_;
+  is_current_ = false;
+  drop_frames(preceding_frames_, preceding_frames_.size());
+  held_frames_.push_back({Bytes(bytes), arrived_at, has_change_bit(frame)});
+  is_next_configuration_current_ = mapping_.port == 0 && !held_frames_.back().has_change_bit;
+  drop_frames(held_frames_, held_frames_.size() > kMaxHeldFrames ? 1 : 0);
+  if (!is_request_pending_) {
+    request_configuration();
+  }
+}
+
+bool StreamDecoder::is_unflagged(const Frame& frame) const {
+  return frame.body.size() == body_bytes_ && !has_change_bit(frame);
+}
+
+bool StreamDecoder::has_change_bit(const Frame& frame) const {
+  return frame.body.size() == body_bytes_ &&
+         std::ranges::any_of(block_offsets_, [&](std::size_t offset) {
+           return (load_big_endian<std::uint16_t>(frame.body, offset) & kConfigurationChangeBit) !=
+                  0;
+         });
+}
+
+void StreamDecoder::drop_frames(std::deque<HeldFrame>& frames, std::size_t frame_count) {
+  if (frame_count > 0) {
+    frames.erase(frames.begin(), frames.begin() + static_cast<std::ptrdiff_t>(frame_count));
+    metrics_.report_error(
+        mapping_.name, "configuration",
+        fmt::format("dropped {} data frames whose configuration no CFG-2 frame has confirmed",
+                    frame_count));
+  }
+}
+
+void StreamDecoder::decode_frames(std::deque<HeldFrame>& frames) {
+  for (; !frames.empty(); frames.pop_front()) {
+    decode_data(decode_frame(frames.front().bytes), frames.front().arrived_at);
+  }
 }
 
 void StreamDecoder::decode_data(const Frame& frame, WallTime arrived_at) {

@@ -1,8 +1,14 @@
 // The receiving end of one stream, without I/O: frames go in, rows and commands come out.
 // Not thread-safe.
 //
-// Invariant: a data frame is decoded only by a configuration that arrived after the last change of
-// any unit's configuration-change bit. A new scale or channel order need not change a frame's size.
+// Invariant: no data frame is decoded with a configuration that may be outdated. A new scale or
+// channel order need not change a frame's size, and only these two facts exclude one:
+//  - A run of frames without a configuration-change bit, a change of size or a timeout has one
+//    configuration. The standard of 2005 sets the bit after a change, and that of 2011 before it,
+//    so only a CFG-2 frame between two frames of the run describes it.
+//  - The frames between two identical CFG-2 frames have that configuration, since CFGCNT counts
+//    the changes.
+// A CFG-2 frame with which a device starts its stream unrequested also describes the first run.
 #pragma once
 
 #include <deque>
@@ -36,16 +42,25 @@ class StreamDecoder {
   struct HeldFrame {
     Bytes bytes;
     WallTime arrived_at;
+    /// By the configuration at its arrival.
+    bool has_change_bit = false;
   };
 
   [[nodiscard]] Duration get_frame_period() const;
   void receive_frame(ByteView bytes, WallTime arrived_at);
+  /// Discards the configuration if the device may have restarted, or flagged a change unseen.
+  void check_continuity(WallTime arrived_at);
+  void discard_configuration();
+  void receive_configuration(ByteView body);
   void adopt_configuration(ByteView body);
-  void decode_held_frames();
-  /// Returns false if `frame` needs a new configuration.
-  bool check_configuration(const Frame& frame);
+  void receive_data(ByteView bytes, const Frame& frame, WallTime arrived_at);
+  /// True if `frame` has the size of the last configuration, and no configuration-change bit.
+  [[nodiscard]] bool is_unflagged(const Frame& frame) const;
+  [[nodiscard]] bool has_change_bit(const Frame& frame) const;
+  void request_configuration();
+  void drop_frames(std::deque<HeldFrame>& frames, std::size_t frame_count);
+  void decode_frames(std::deque<HeldFrame>& frames);
   void decode_data(const Frame& frame, WallTime arrived_at);
-  [[nodiscard]] std::vector<bool> read_change_bits(const Frame& frame) const;
 
   const StreamMapping& mapping_;
   Metrics& metrics_;
@@ -55,17 +70,26 @@ class StreamDecoder {
   std::vector<UnitDecoder> units_;
   Bytes partial_frame_;
 
-  bool is_configured_ = false;
-  /// These four describe the last configuration.
+  /// The body of the last CFG-2 frame. Empty: it was invalid, or a timeout has followed it.
+  Bytes configuration_body_;
+  /// These four describe the last valid configuration.
   std::uint32_t time_base_ = 1;
   std::int16_t data_rate_ = 0;
   std::vector<std::size_t> block_offsets_;
   std::size_t body_bytes_ = 0;
-  /// Of each unit in the last data frame. nullopt: none has followed the configuration.
-  std::optional<std::vector<bool>> change_bits_;
+  /// The configuration describes the next data frame if that is_unflagged().
+  bool is_current_ = false;
+  /// The next CFG-2 frame is current, unless a data frame is held.
+  bool is_next_configuration_current_ = true;
+  bool is_request_pending_ = false;
+  /// No data frame has followed a new configuration.
+  bool needs_start_command_ = false;
+  std::optional<WallTime> last_arrived_at_;
   std::optional<WallTime> last_sampled_at_;
-  /// Data frames that wait for a requested configuration.
+  /// The undecoded data frames since the last CFG-2 frame.
   std::deque<HeldFrame> held_frames_;
+  /// The run before a new configuration. It is decoded if the next data frame continues it.
+  std::deque<HeldFrame> preceding_frames_;
 };
 
 }  // namespace firmdb::connect::c37118

@@ -106,9 +106,10 @@ void UnitDecoder::decode_block(const Frame& frame, WallTime sampled_at, WallTime
     }
   }
   if ((status & kDataErrorBits) != 0 || has_absent_value) {
-    metrics_.report_error(name_, "missing_data",
-                          fmt::format("STAT is {:#06x}, and {} mapped value is absent", status,
-                                      has_absent_value ? "a" : "no"));
+    metrics_.report_error(
+        name_, "missing_data",
+        fmt::format("STAT is {:#06x}, and {} mapped value is absent or a frequency below {} Hz",
+                    status, has_absent_value ? "a" : "no", kMinFrequencyHz));
   }
   sink.add_row(name_, unit_.row, std::move(row), arrived_at);
 }

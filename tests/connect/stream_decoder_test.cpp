@@ -180,21 +180,41 @@ TEST_F(StreamDecoderTest, FrameTimeQualityIsComparedWithTheLimit) {
   }
 }
 
-TEST_F(StreamDecoderTest, ChangeOfScaleLosesAndMisreadsNoFrame) {
+TEST_F(StreamDecoderTest, FlaggedFramesAreDecodedBetweenIdenticalConfigurations) {
   send_configuration();
   send_data();
-  for (const std::uint16_t status : {kConfigurationChangeBit, std::uint16_t{0}}) {
+  measurement_.status = kConfigurationChangeBit;
+  for (const bool is_changed : {false, true, false, true, false}) {
     commands_.clear();
-    measurement_.status = status;
-    configuration_.units[0].phasor_scales[1].factor *= 2;
+    configuration_.units[0].phasor_scales[1].factor *= is_changed ? 2 : 1;
     EXPECT_THAT(send_data(), IsEmpty());
     EXPECT_THAT(send_data(), IsEmpty());
     EXPECT_THAT(commands_, ElementsAre(Command::kSendConfiguration));
     send_configuration();
-    const std::vector<Row> rows = send_data();
-    ASSERT_EQ(rows.size(), 6);
-    EXPECT_NEAR(get_number(rows[0], kVolts), 132'000, 20);
+    const std::vector<Row> rows = std::exchange(sink_.rows, {});
+    ASSERT_EQ(rows.size(), is_changed ? 0 : 4);
+    if (!is_changed) {
+      EXPECT_NEAR(get_number(rows[0], kVolts), 132'000, 20);
+    }
   }
+}
+
+TEST_F(StreamDecoderTest, AnnouncedChangeOfScaleLosesAndMisreadsNoFrame) {
+  send_configuration();
+  measurement_.status = kConfigurationChangeBit;
+  send_data();
+  send_configuration();
+  EXPECT_EQ(std::exchange(sink_.rows, {}).size(), 2);
+  commands_.clear();
+  measurement_.status = 0;
+  configuration_.units[0].phasor_scales[1].factor *= 2;
+  EXPECT_THAT(send_data(), IsEmpty());
+  EXPECT_THAT(send_data(), IsEmpty());
+  EXPECT_THAT(commands_, ElementsAre(Command::kSendConfiguration));
+  send_configuration();
+  const std::vector<Row> rows = send_data();
+  ASSERT_EQ(rows.size(), 6);
+  EXPECT_NEAR(get_number(rows[0], kVolts), 132'000, 20);
 }
 
 TEST_F(StreamDecoderTest, DropsHeldFramesOfAnEarlierConfiguration) {
@@ -203,10 +223,12 @@ TEST_F(StreamDecoderTest, DropsHeldFramesOfAnEarlierConfiguration) {
   measurement_.status = 0;
   configuration_.units[0].phasor_scales[1].factor *= 2;
   send_data();
+  const WallTime held_time = time_;
   send_configuration();
-  ASSERT_EQ(sink_.rows.size(), 2);
-  EXPECT_EQ(sink_.rows[0][kTime], Value(time_));
-  EXPECT_THAT(recorder_.log, HasSubstr("dropped 1 data frames of an earlier configuration"));
+  const std::vector<Row> rows = send_data();
+  ASSERT_EQ(rows.size(), 4);
+  EXPECT_EQ(rows[0][kTime], Value(held_time));
+  EXPECT_THAT(recorder_.log, HasSubstr("dropped 1 data frames whose configuration"));
 }
 
 TEST_F(StreamDecoderTest, FindsChannelsAgainAfterAnUnannouncedChangeOfSize) {
@@ -217,7 +239,9 @@ TEST_F(StreamDecoderTest, FindsChannelsAgainAfterAnUnannouncedChangeOfSize) {
   EXPECT_THAT(send_data(), IsEmpty());
   EXPECT_EQ(commands_.back(), Command::kSendConfiguration);
   send_configuration();
-  EXPECT_EQ(get_number(sink_.rows.at(0), kKw), 3000);
+  const std::vector<Row> rows = send_data();
+  ASSERT_EQ(rows.size(), 4);
+  EXPECT_EQ(get_number(rows[0], kKw), 3000);
 }
 
 TEST_F(StreamDecoderTest, SpontaneousStreamDropsFramesUntilItsConfiguration) {
