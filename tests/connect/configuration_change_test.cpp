@@ -42,9 +42,8 @@ class DeviceModel {
   /// One frame period. Each fault can precede or follow the configuration frame.
   void run_period(bool has_faults) {
     time_ += Duration(std::chrono::seconds(1)) / kFramesPerSecond;
-    if (flagged_frame_count_ > 0 && --flagged_frame_count_ == 0) {
-      is_change_due_ = scenario_.is_bit_set_before_change;
-    }
+    is_change_due_ = flagged_frame_count_ == 1 && scenario_.is_bit_set_before_change;
+    flagged_frame_count_ = std::max(flagged_frame_count_ - 1, 0);
     if (has_faults) {
       inject_faults();
     }
