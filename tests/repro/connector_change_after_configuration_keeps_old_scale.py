@@ -11,7 +11,6 @@ Control:  one data frame of the old configuration lies between the CFG-2 frame a
 """
 
 import socket
-import time
 
 from checkers import connector_support as support
 from harness import Case, PromiseBroken, run_case
@@ -22,17 +21,13 @@ CHANGE_BIT = 1 << 10
 
 
 def check_scale(case: Case) -> None:
-    cluster = case.start_cluster(site_count=1, replica_count=1)
-    client = cluster.connect_client()
-    client.apply_definitions(support.PHASOR_SCHEMA)
-    support.start_connector(cluster, "c37118", MAPPING)
     unit, sender = support.PhasorUnit(), socket.socket(type=socket.SOCK_DGRAM)
+    client = support.start_phasor_feed(case, MAPPING)
 
     def send_frames(frame_count: int) -> list | None:
         """Returns the stored voltage afterwards."""
         for _ in range(frame_count):
-            time.sleep(1 / unit.FRAMES_PER_SECOND)
-            sender.sendto(unit.encode_data(time.time()), ADDRESS)
+            unit.send_next_datagram(sender, ADDRESS)
         return support.query_rows(case, client, support.VOLTAGE_QUERY)
 
     unit.volts_per_step = 5

@@ -18,17 +18,13 @@ ADDRESS = ("127.0.0.1", support.PMU_PORT)
 
 
 def check_scale(case: Case) -> None:
-    cluster = case.start_cluster(site_count=1, replica_count=1)
-    client = cluster.connect_client()
-    client.apply_definitions(support.PHASOR_SCHEMA)
-    support.start_connector(cluster, "c37118", MAPPING)
+    client = support.start_phasor_feed(case, MAPPING)
     unit, sender = support.PhasorUnit(), socket.socket(type=socket.SOCK_DGRAM)
 
     def send_frames(duration_seconds: int) -> list | None:
         """Returns the stored voltage afterwards."""
         for _ in range(duration_seconds * unit.FRAMES_PER_SECOND):
-            time.sleep(1 / unit.FRAMES_PER_SECOND)
-            sender.sendto(unit.encode_data(time.time()), ADDRESS)
+            unit.send_next_datagram(sender, ADDRESS)
         return support.query_rows(case, client, support.VOLTAGE_QUERY)
 
     unit.volts_per_step = 5
