@@ -1,5 +1,6 @@
 #include "program/record_fields.h"
 
+#include "program/arrays.h"
 #include "program/evaluator.h"
 #include "program/operators.h"
 #include "program/value_text.h"
@@ -45,7 +46,9 @@ Datum evaluate_record_field(Execution& execution, const Expression& field) {
       return cast_datum(execution, make_integer(*integer), field.type);
     }
   } else if (value.kind == get_datum_kind(field.type)) {
-    return value;
+    // Text and the arrays of all types have one datum kind.
+    return field.operands.size() > 2 ? cast_to_array(execution, value.get_text(), field.type)
+                                     : value;
   } else if (is_number(value) && is_number_type(field.type)) {
     return cast_datum(execution, value, field.type);
   }

@@ -13,6 +13,7 @@ inline constexpr std::string_view kAbsentField = "absent\xff";
 void clear_record(Execution& execution, const Query& query);
 
 /// Evaluates Operation::kRecordField. Fails if the field is absent, or its value would change.
+/// `field` has a third operand if it is an array, and another query assigns it another type.
 Datum evaluate_record_field(Execution& execution, const Expression& field);
 
 }  // namespace firmdb::program

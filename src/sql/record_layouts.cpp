@@ -70,6 +70,7 @@ void RecordLayouts::add_initializers(Scope& scope, const Variable& variable,
 
 void RecordLayouts::add_field_checks(Scope& scope) const {
   absl::flat_hash_map<Slot, const Expression*> checked_names;
+  absl::flat_hash_set<Slot> mixed_slots;
   for (const Layout& layout : layouts_) {
     const auto slots = std::make_shared<std::vector<Slot>>();
     bool has_absent_field = false;
@@ -80,6 +81,9 @@ void RecordLayouts::add_field_checks(Scope& scope) const {
       if (layout.can_be_unassigned || can_be_absent || field.types.size() > 1) {
         const std::string text = fmt::format("{}.{}", layout.record_name, name);
         checked_names[field.slot] = make_constant(scope, Type::kText, program::make_text(text), 0);
+      }
+      if (field.types.size() > 1) {
+        mixed_slots.insert(field.slot);
       }
     }
     for (Query* query : layout.queries) {
@@ -92,6 +96,10 @@ void RecordLayouts::add_field_checks(Scope& scope) const {
       const Expression& variable = scope.pool.nodes.emplace_front(node);
       node.operation = Operation::kRecordField;
       node.operands = {&variable, checked_names[node.index]};
+      if (program::is_array_type(node.type) && mixed_slots.contains(node.index)) {
+        node.operands.push_back(
+            make_constant(scope, Type::kBoolean, program::make_boolean(true), 0));
+      }
     }
   }
 }
