@@ -1,5 +1,9 @@
 #include "state/sample_ring.h"
 
+#include <ranges>
+
+#include "base/timestamp.h"
+
 namespace firmdb::state {
 namespace {
 
@@ -7,6 +11,8 @@ namespace {
 constexpr int kFreedBlocksPerCall = 256;
 /// In a B-tree whose nodes are half full.
 constexpr std::size_t kIndexEntryBytes = 48;
+/// Snapshots last at most this long, unless a scan or a backup retains one.
+constexpr Duration kUsualSnapshotAge = std::chrono::milliseconds(1250);
 
 }  // namespace
 
@@ -44,6 +50,12 @@ void SampleRing::set_history_start(std::optional<WallTime> discarded_until) {
 }
 
 bool SampleRing::free_blocks(Timestamp oldest_readable) {
+  // The last block can gain samples.
+  for (const auto& blocks = log_.get_blocks();
+       discarded_block_count_ + 1 < blocks.size() &&
+       blocks[discarded_block_count_].max_expiry <= discarded_until_;) {
+    discarded_bytes_ += blocks[discarded_block_count_++].get_byte_count();
+  }
   for (int count = 0; !log_.get_blocks().empty(); ++count) {
     const VersionLog::Block& block = log_.get_blocks().front();
     if (block.superseded_at > oldest_readable ||
@@ -54,6 +66,10 @@ bool SampleRing::free_blocks(Timestamp oldest_readable) {
       return false;
     }
     discard_until(block.max_expiry);
+    if (discarded_block_count_ > 0) {
+      --discarded_block_count_;
+      discarded_bytes_ -= block.get_byte_count();
+    }
     log_.drop_first_block();
   }
   return true;
@@ -61,8 +77,13 @@ bool SampleRing::free_blocks(Timestamp oldest_readable) {
 
 WallTime SampleRing::plan_discard(Timestamp oldest_readable, std::size_t& byte_count) const {
   WallTime discarded_until = discarded_until_;
-  for (const VersionLog::Block& block : log_.get_blocks()) {
-    if (byte_count == 0 || block.superseded_at > oldest_readable) {
+  const auto& blocks = log_.get_blocks();
+  for (const VersionLog::Block& block : blocks | std::views::drop(discarded_block_count_)) {
+    // A discarded block that a scan retains is an old version, whose budget then ends that scan.
+    const bool is_recent =
+        block.superseded_at > oldest_readable &&
+        to_time(block.superseded_at) + kUsualSnapshotAge > to_time(blocks.back().superseded_at);
+    if (byte_count == 0 || is_recent) {
       break;
     }
     discarded_until = std::max(discarded_until, block.max_expiry);
@@ -77,6 +98,7 @@ std::size_t SampleRing::estimate_bytes() const {
 
 void SampleRing::restore_history(std::uint64_t end_block_number, WallTime discarded_until) {
   log_.skip_to_block(end_block_number);
+  discarded_block_count_ = discarded_bytes_ = 0;
   has_history_ = true;
   discarded_until_ = discarded_until;
 }

@@ -42,17 +42,22 @@ class SampleRing {
   void discard_until(WallTime expiry) { discarded_until_ = std::max(discarded_until_, expiry); }
   /// Frees a bounded number of blocks. Returns false if more can be freed.
   bool free_blocks(Timestamp oldest_readable);
-  /// Returns the earliest time for set_history_start() that frees `byte_count`, or as much as no
-  /// snapshot needs. Subtracts the freed bytes from `byte_count`.
+  /// Returns the earliest time for set_history_start() that removes `byte_count` from the history,
+  /// or all but its last second. Subtracts the removed bytes from `byte_count`.
   [[nodiscard]] WallTime plan_discard(Timestamp oldest_readable, std::size_t& byte_count) const;
 
   [[nodiscard]] std::size_t get_block_bytes() const { return log_.get_byte_count(); }
   [[nodiscard]] std::size_t estimate_bytes() const;
+  /// The part of estimate_bytes() that only snapshots need, as of the last free_blocks().
+  [[nodiscard]] std::size_t get_old_version_bytes() const {
+    return has_history_ ? discarded_bytes_ : estimate_bytes();
+  }
 
   /// For snapshots.
   [[nodiscard]] const VersionLog& get_log() const { return log_; }
   void restore_block(std::uint64_t number, const VersionLog::Block& block) {
     log_.restore_block(number, block);
+    discarded_block_count_ = discarded_bytes_ = 0;
   }
   void restore_history(std::uint64_t end_block_number, WallTime discarded_until);
 
@@ -62,6 +67,9 @@ class SampleRing {
   VersionLog log_;
   bool has_history_ = false;
   WallTime discarded_until_ = WallTime::min();
+  /// The number and the size of the leading blocks whose samples are all discarded.
+  std::size_t discarded_block_count_ = 0;
+  std::size_t discarded_bytes_ = 0;
   absl::btree_map<std::pair<SensorIndex, WallTime>, VersionAddress> index_;
 };
 

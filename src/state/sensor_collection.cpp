@@ -46,8 +46,9 @@ void SensorStore::apply_record(const ReadingReleaseRecord& record) {
 void SensorStore::count_ring_bytes() {
   old_version_bytes_ = history_bytes_ = 0;
   for (const auto& [id, table] : tables_) {
-    (table->samples.has_history() ? history_bytes_ : old_version_bytes_) +=
-        table->samples.estimate_bytes();
+    const std::size_t old_bytes = table->samples.get_old_version_bytes();
+    old_version_bytes_ += old_bytes;
+    history_bytes_ += table->samples.estimate_bytes() - old_bytes;
   }
 }
 
