@@ -169,6 +169,8 @@ struct ShardState {
   CursorPolicy cursor_policy;
   HeldRecords held_changes;
   HeldRecords held_outcomes;
+  /// Not replicated: the parts so far of the snapshot items that restore_chunk() is loading.
+  Bytes snapshot_fragments;
 };
 
 }  // namespace firmdb::state

@@ -10,9 +10,13 @@ namespace {
 using namespace snapshot_items;
 
 constexpr std::size_t kChunkBytes = std::size_t{56} << 10U;
+/// A chunk must fit in one message. A longer run of items is split.
+constexpr std::size_t kMaxChunkBytes = std::size_t{1} << 20U;
 /// A step may save nothing, as for the free slots of a dropped table.
 constexpr std::size_t kMaxStepsPerChunk = 2048;
 constexpr std::size_t kMaxIdsPerItem = 2048;
+
+bool load_items(ShardState& state, ByteReader& reader, RetiredLoader load_retired);
 
 struct ItemLoader {
   ShardState& state;
@@ -25,6 +29,15 @@ struct ItemLoader {
     state.outcomes.newest_evicted_deadline = item.newest_evicted_deadline;
   }
   void operator()(const VersionRecord& item) const { state.version = item; }
+  void operator()(const FragmentItem& item) const {
+    state.snapshot_fragments.append(item.bytes);
+    if (item.is_last) {
+      const Bytes items = std::exchange(state.snapshot_fragments, {});
+      if (ByteReader item_reader(items); !load_items(state, item_reader, nullptr)) {
+        reader.set_failed();
+      }
+    }
+  }
   void operator()(const TimeGapItem& item) const {
     state.rows.sensors.expire_readings(item.newest_expired_version);
   }
@@ -178,14 +191,43 @@ struct ItemLoader {
   }
 };
 
+bool load_items(ShardState& state, ByteReader& reader, RetiredLoader load_retired) {
+  while (!reader.is_at_end()) {
+    if (load_retired != nullptr && !AnyItem::has_known_tag(reader.get_remaining())) {
+      load_retired(state, reader);
+      continue;
+    }
+    AnyItem item;
+    decode_from(reader, item);
+    if (!reader.has_failed()) {
+      std::visit(ItemLoader{state, reader}, item);
+    }
+  }
+  return !reader.has_failed();
+}
+
 }  // namespace
+
+void SnapshotWriter::close_chunk() {
+  if (ByteView items = open_chunk_.get_view();
+      items.size() <= kMaxChunkBytes || !can_split_items_) {
+    full_chunks_.emplace_back(items);
+  } else {
+    for (ByteWriter chunk; !items.empty(); chunk.clear()) {
+      const ByteView part = items.substr(0, kMaxChunkBytes / 2);
+      items.remove_prefix(part.size());
+      encode_alternative<AnyItem>(chunk, FragmentItem{part, items.empty()});
+      full_chunks_.emplace_back(chunk.get_view());
+    }
+  }
+  open_chunk_.clear();
+}
 
 template <typename Item>
 void SnapshotWriter::add_item(const Item& item) {
   encode_alternative<AnyItem>(open_chunk_, item);
   if (open_chunk_.size() >= kChunkBytes) {
-    full_chunks_.emplace_back(open_chunk_.get_view());
-    open_chunk_.clear();
+    close_chunk();
   }
 }
 
@@ -389,7 +431,8 @@ void SnapshotWriter::add_client_state(const ShardState& state) {
   });
 }
 
-SnapshotWriter::SnapshotWriter(ShardState& state) {
+SnapshotWriter::SnapshotWriter(ShardState& state)
+    : can_split_items_(state.version.active >= kClusterVersion8) {
   const auto save_entry = [this]<typename Key, typename Mapped>(const Key& key,
                                                                 const Mapped& value) {
     if constexpr (std::is_same_v<Mapped, VotedBlock>) {
@@ -495,21 +538,7 @@ bool SnapshotWriter::write_chunk(ByteWriter& chunk) {
 
 bool restore_chunk(ShardState& state, ByteView chunk, RetiredLoader load_retired) {
   ByteReader reader(chunk);
-  if (reader.read_byte() != kPlainTag) {
-    return false;
-  }
-  while (!reader.is_at_end()) {
-    if (load_retired != nullptr && !AnyItem::has_known_tag(reader.get_remaining())) {
-      load_retired(state, reader);
-      continue;
-    }
-    AnyItem item;
-    decode_from(reader, item);
-    if (!reader.has_failed()) {
-      std::visit(ItemLoader{state, reader}, item);
-    }
-  }
-  return !reader.has_failed();
+  return reader.read_byte() == kPlainTag && load_items(state, reader, load_retired);
 }
 
 }  // namespace firmdb::state

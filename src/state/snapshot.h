@@ -23,6 +23,8 @@ class SnapshotWriter {
   bool write_chunk(ByteWriter& chunk);
 
  private:
+  /// Moves `open_chunk_` to `full_chunks_`.
+  void close_chunk();
   template <typename Item>
   void add_item(const Item& item);
   template <typename Map, typename Saver>
@@ -42,6 +44,7 @@ class SnapshotWriter {
   void add_cursors(const ShardState& state);
   void add_events(const EventStore& events);
 
+  bool can_split_items_;
   RowGroupWriter row_group_;
   /// The values that the current write_chunk() has visited.
   std::size_t step_count_ = 0;

@@ -69,6 +69,12 @@ struct HistoryEndItem {
   WallTime discarded_until;
 };
 
+/// From version 8 on: a part of a run of items that is too long for one chunk.
+struct FragmentItem {
+  ByteView bytes;
+  bool is_last = false;
+};
+
 struct RowGroupItem {
   /// See row_group.h.
   ByteView group;
@@ -109,6 +115,7 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<57, MapItem<Bytes, EndedEpisode>>,            //
                               Tagged<58, AbandonedAction>,                         //
                               Tagged<59, MapItem<TransactionId, HandedFamily>>,    //
+                              Tagged<64, FragmentItem>,                            //
                               Tagged<66, MapItem<BlockId, HomeBlock>>,             //
                               Tagged<67, MapItem<BlockId, VotedBlock>>,            //
                               Tagged<75, LateOutcomesItem>,                        //
