@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -227,6 +228,8 @@ struct Catalog {
 
   /// Set only while a definition that was accepted earlier is compiled again.
   bool is_compiling_stored_definition = false;
+  /// Set only while a script is compiled: the size of the code of its definitions so far.
+  std::atomic<std::size_t>* script_compiled_bytes = nullptr;
 
   /// Constant-time lookups that return nullptr if there is no such object.
   [[nodiscard]] const Table* find_table(std::string_view name) const;

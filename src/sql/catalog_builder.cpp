@@ -62,8 +62,7 @@ class CatalogBuilder {
       compile_signatures();
     }
     inherit_rules();
-    precompiled_rules_ =
-        precompile_rules(catalog_, definitions_.list_definitions(DefinitionKind::kRule));
+    precompile_all_rules();
     visit_definitions(DefinitionKind::kRule, &CatalogBuilder::add_rule);
     attach_rules();
     if (!has_inherited_procedures) {
@@ -86,8 +85,10 @@ class CatalogBuilder {
   void visit_definition(const Definition& definition, Visitor visit) {
     try {
       catalog_.is_compiling_stored_definition = !positions_.contains(definition.id);
+      catalog_.script_compiled_bytes = &script_compiled_bytes_;
       (this->*visit)(definition);
       catalog_.is_compiling_stored_definition = false;
+      catalog_.script_compiled_bytes = nullptr;
     } catch (CompileError& failure) {
       attribute_error(definition, failure.error);
       throw;
@@ -248,6 +249,19 @@ class CatalogBuilder {
     }
   }
 
+  /// Only the rules of the script count toward its limit.
+  void precompile_all_rules() {
+    std::vector<const Definition*> stored_rules;
+    std::vector<const Definition*> new_rules;
+    for (const Definition* rule : definitions_.list_definitions(DefinitionKind::kRule)) {
+      (positions_.contains(rule->id) ? new_rules : stored_rules).push_back(rule);
+    }
+    precompiled_rules_ = precompile_rules(catalog_, stored_rules);
+    catalog_.script_compiled_bytes = &script_compiled_bytes_;
+    precompiled_rules_.merge(precompile_rules(catalog_, new_rules));
+    catalog_.script_compiled_bytes = nullptr;
+  }
+
   void add_rule(const Definition& definition) {
     if (rules_->find_rule(definition.id) != nullptr ||
         rules_->find_rule(definition.name) != nullptr) {
@@ -314,6 +328,7 @@ class CatalogBuilder {
   std::shared_ptr<program::RuleSet> rules_ = std::make_shared<program::RuleSet>();
   std::vector<program::RuleId> added_rule_ids_;
   absl::flat_hash_map<program::RuleId, RulePointer> precompiled_rules_;
+  std::atomic<std::size_t> script_compiled_bytes_ = 0;
   std::map<std::uint32_t, ProcedureCompiler> compilers_;
   absl::flat_hash_map<const Program*, std::vector<Program*>> callers_;
 };

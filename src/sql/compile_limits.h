@@ -18,6 +18,8 @@ inline constexpr std::size_t kMaxJoinedTables = 16;
 inline constexpr std::size_t kMaxExpressionNodes = 200'000;
 /// For one statement, procedure, table or rule.
 inline constexpr std::size_t kMaxCompiledBytes = std::size_t{128} << 20U;
+/// For all new definitions of one script.
+inline constexpr std::size_t kMaxScriptCompiledBytes = std::size_t{256} << 20U;
 inline constexpr std::size_t kMaxColumns = 256;
 /// Every update of the table carries them: program::Table::row_padding.
 inline constexpr std::size_t kMaxRowPaddingBytes = 1024;

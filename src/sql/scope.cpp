@@ -20,6 +20,10 @@ void charge_compiled_bytes(Scope& scope, std::size_t byte_count, Position positi
   if (!scope.catalog.is_compiling_stored_definition) {
     check_limit(scope.compiled_bytes, kMaxCompiledBytes, "size in bytes of the compiled code",
                 position);
+    if (std::atomic<std::size_t>* const total_bytes = scope.catalog.script_compiled_bytes) {
+      check_limit(*total_bytes += byte_count, kMaxScriptCompiledBytes,
+                  "size in bytes of the script's compiled code", position);
+    }
   }
 }
 
