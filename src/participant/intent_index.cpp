@@ -1,5 +1,7 @@
 #include "participant/intent_index.h"
 
+#include <numeric>
+
 #include "base/assert.h"
 
 namespace firmdb::participant {
@@ -9,8 +11,6 @@ using Stage = PreparedAttempt::Stage;
 
 /// About a millisecond of writes. One outcome can release more than fit in a log entry.
 constexpr std::size_t kMaxApplyRecordBytes = std::size_t{8} << 10U;
-/// About 0.2 ms. Each further record of an attempt with more writes waits for one log write.
-constexpr std::size_t kMaxWideWritesPerRecord = 512;
 
 // Invariant (P3): writes with one timestamp apply in the order of their transaction ids.
 bool precedes(const RowIntents::Entry& left, const RowIntents::Entry& right) {
@@ -83,6 +83,7 @@ void IntentIndex::inherit_vote(const state::LoggedVote& logged) {
     if (operation.commit_timestamp != Timestamp{}) {
       attempt.stage = Stage::kCommitted;
       attempt.timestamp = operation.commit_timestamp;
+      get_bulk_write_count(attempt) += is_bulk(attempt) ? 1 : 0;
     } else {
       attempt.stage = Stage::kUndecided;
       attempt.timestamp = logged.vote.proposal;
@@ -215,6 +216,10 @@ void IntentIndex::move_intents(PreparedAttempt& attempt, Timestamp timestamp) {
     for (; entry + 1 != row.entries.end() && precedes(entry[1], *entry); ++entry) {
       std::swap(entry[0], entry[1]);
     }
+    if (row.is_deferred && attempt.stage == Stage::kCommitted) [[unlikely]] {
+      // The earlier writes of the row must apply first.
+      deferred_rows_.add_row(row, attempt.header.criticality);
+    }
     schedule_ready_writes(row);
   }
 }
@@ -252,6 +257,9 @@ SlotMask IntentIndex::resolve_slots(Block& block, const state::ResolveRecord& re
       PreparedAttempt& attempt = vote->get_attempt(slot);
       attempt.stage = resolution.commit_timestamp ? Stage::kCommitted : Stage::kAborted;
       if (resolution.commit_timestamp) {
+        if (is_bulk(attempt)) [[unlikely]] {
+          get_bulk_write_count(attempt) += attempt.intents.size();
+        }
         move_intents(attempt, *resolution.commit_timestamp);
         continue;
       }
@@ -268,6 +276,19 @@ SlotMask IntentIndex::resolve_slots(Block& block, const state::ResolveRecord& re
   return resolved;
 }
 
+std::size_t IntentIndex::count_backlog(Criticality criticality) const {
+  const auto counts = std::span(bulk_write_counts_).subspan(std::min(criticality, kMaxCriticality));
+  return deferred_rows_.empty() ? 0 : std::reduce(counts.begin(), counts.end());
+}
+
+void IntentIndex::defer_row(RowIntents& intents) {
+  Criticality criticality = 0;
+  for (const auto& entry : std::span(intents.entries).subspan(intents.scheduled_count)) {
+    criticality = entry.is_committed ? std::max(criticality, entry.criticality) : criticality;
+  }
+  deferred_rows_.add_row(intents, criticality);
+}
+
 // Invariant: an undecided intent commits at or above its position, and a later vote proposes above
 // every commit timestamp. So nothing can precede a committed intent that follows no undecided one.
 void IntentIndex::schedule_ready_writes(RowIntents& intents) {
@@ -279,8 +300,7 @@ void IntentIndex::schedule_ready_writes(RowIntents& intents) {
     const bool is_wide = intent->owner->intents.size() > kMaxWideWritesPerRecord;
     if (ready_writes_.size() >= kMaxApplyRecordBytes ||
         (is_wide && wide_write_count_ == kMaxWideWritesPerRecord)) [[unlikely]] {
-      intents.is_deferred = true;
-      deferred_rows_.push_back(&intents);
+      defer_row(intents);
       return;
     }
     wide_write_count_ += is_wide ? 1 : 0;
@@ -297,10 +317,7 @@ void IntentIndex::append_ready_writes(site::LogWriter& log) {
   const bool is_resuming = !deferred_rows_.empty() && log.is_passed(resumed_record_);
   while (is_resuming && !deferred_rows_.empty() && ready_writes_.size() < kMaxApplyRecordBytes &&
          wide_write_count_ < kMaxWideWritesPerRecord) {
-    RowIntents& row = *deferred_rows_.front();
-    deferred_rows_.pop_front();
-    row.is_deferred = false;
-    schedule_ready_writes(row);
+    schedule_ready_writes(deferred_rows_.take_next_row());
   }
   if (!ready_writes_.empty()) {
     log.append_record(state::ApplyRecord{ready_writes_.get_view()});
@@ -338,6 +355,9 @@ void IntentIndex::on_writes_applied(std::size_t write_count) {
       delete_listener_(intent.operation.key, row.timestamp);
     }
     remove_intent(intent);
+    if (is_bulk(*intent.owner)) [[unlikely]] {
+      --get_bulk_write_count(*intent.owner);
+    }
     if (const PreparedVote& vote = *intent.owner->vote; vote.intent_count == 0) {
       erase_finished_votes(*blocks_.find(vote.logged.header.id));
     }

@@ -8,13 +8,21 @@
 #include <deque>
 #include <functional>
 
-#include "participant/row_intents.h"
+#include "participant/deferred_rows.h"
 #include "participant/version_budget.h"
 #include "site/log_writer.h"
 #include "site/memory_limit.h"
 #include "state/vote_store.h"
 
 namespace firmdb::participant {
+
+/// About 0.2 ms. Each further record of an attempt with more writes waits for one log write.
+inline constexpr std::size_t kMaxWideWritesPerRecord = 512;
+
+/// Whether VotePacer can delay the vote of `attempt`.
+inline bool is_bulk(const PreparedAttempt& attempt) {
+  return attempt.intents.size() > state::kMaxSlotCount;
+}
 
 class IntentIndex {
  public:
@@ -79,6 +87,9 @@ class IntentIndex {
   /// Appends an ApplyRecord for the writes that nothing can precede any more. Those that do not
   /// fit need another call after that record is applied.
   void append_ready_writes(site::LogWriter& log);
+  /// Counts the committed, unapplied writes of bulk attempts at or above `criticality`. Returns 0
+  /// if no write waits for space in an ApplyRecord, so only the log is needed to lower the result.
+  [[nodiscard]] std::size_t count_backlog(Criticality criticality) const;
   /// The row of write `index` among those whose ApplyRecord is appended but not applied.
   [[nodiscard]] state::RowEntry* get_scheduled_row(std::size_t index) const {
     return scheduled_intents_.at(index).entry;
@@ -104,6 +115,10 @@ class IntentIndex {
   void insert_intent(Intent& intent);
   void remove_intent(Intent& intent);
   void move_intents(PreparedAttempt& attempt, Timestamp timestamp);
+  std::size_t& get_bulk_write_count(const PreparedAttempt& attempt) {
+    return bulk_write_counts_.at(std::min(attempt.header.criticality, kMaxCriticality));
+  }
+  void defer_row(RowIntents& intents);
   void schedule_ready_writes(RowIntents& intents);
   void erase_finished_votes(Block& block);
 
@@ -120,7 +135,9 @@ class IntentIndex {
   /// Of `ready_writes_`, those of attempts that need several records.
   std::size_t wide_write_count_ = 0;
   /// The rows with ready writes that did not fit in `ready_writes_`.
-  std::deque<RowIntents*> deferred_rows_;
+  DeferredRows deferred_rows_;
+  /// See count_backlog().
+  std::array<std::size_t, kMaxCriticality + 1> bulk_write_counts_{};
   /// Passed once the latest record with writes of such rows is applied.
   site::Barrier resumed_record_;
 };

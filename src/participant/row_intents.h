@@ -24,6 +24,9 @@ struct RowIntents : state::RowOverlay {
   std::uint32_t scheduled_count = 0;
   /// Its next entry is committed, and waits for space in an ApplyRecord.
   bool is_deferred = false;
+  /// Its queue and its position in DeferredRows, while `is_deferred` is set.
+  Criticality deferred_criticality = 0;
+  std::uint32_t deferred_position = 0;
   /// For VersionBudget: the largest of the row and of the payloads since it has had intents.
   std::size_t max_row_bytes = 0;
   /// When DelayedWriteMonitor examines the row next.

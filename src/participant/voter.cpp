@@ -23,13 +23,13 @@ void Voter::handle_prepare(site::Prepare request,
   const state::BlockHeader& header = request.header;
   if (header.id.home == port_.get_shard()) {
     // Its attempts have just had their turn in the queue.
-    serve_prepare(std::move(request), false, locked);
+    serve_prepare(std::move(request), PastWait::kNone, locked);
   } else if (conflicts_.has_capacity(header.criticality)) {
     const Criticality criticality = header.criticality;
     const WallTime deadline = request.deadline;
     conflicts_.push_task(criticality, deadline,
                          [this, request = std::move(request), locked]() mutable {
-                           serve_prepare(std::move(request), false, locked);
+                           serve_prepare(std::move(request), PastWait::kNone, locked);
                          });
   } else {
     for (const Slot slot : state::SlotRange(request.slots)) {
@@ -62,9 +62,21 @@ SlotMask Voter::skip_known_slots(const site::Prepare& request) {
   return known_slots;
 }
 
-void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
+SlotMask Voter::delay_bulk_slots(PreparedVote& vote, SlotMask slots,
+                                 const std::optional<site::LockedTimestamp>& locked) {
+  return state::select_slots(slots, [&](Slot slot) {
+    const PreparedAttempt& attempt = vote.get_attempt(slot);
+    const bool is_delayed = pacer_.should_delay_vote(attempt);
+    if (is_delayed) {
+      pacer_.delay_vote(attempt, make_retry_task(attempt, PastWait::kBacklog, locked));
+    }
+    return is_delayed;
+  });
+}
+
+void Voter::serve_prepare(site::Prepare request, PastWait past_wait,
                           const std::optional<site::LockedTimestamp>& locked) {
-  const SlotMask open_slots = request.slots & ~skip_known_slots(request);
+  SlotMask open_slots = request.slots & ~skip_known_slots(request);
   if (open_slots == 0) {
     return;
   }
@@ -77,10 +89,19 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
     return;
   }
   vote->participants = request.participants;
+  port_.log.observe_timestamp(request.clock);
+  for (const Slot slot : state::SlotRange(open_slots & request.predicted_slots)) {
+    vote->get_attempt(slot).is_predicted = true;
+  }
+  if (past_wait == PastWait::kNone && vote->intents.size() > state::kMaxSlotCount) [[unlikely]] {
+    open_slots &= ~delay_bulk_slots(*vote, open_slots, locked);
+    if (open_slots == 0) {
+      return;
+    }
+  }
   intents_.resolve_rows(*vote);
   state::BasicVote<Bytes>& logged = vote->logged;
   port_.node.charge_writes(vote->intents.size(), logged.work.size());
-  port_.log.observe_timestamp(request.clock);
   raise_fences(*vote, open_slots);
   const Timestamp snapshot = port_.log.assign_timestamp();
   logged.proposal = port_.log.assign_timestamp();
@@ -91,7 +112,6 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
   const WallTime min_recovery_time = requester_.get_min_recovery_time(logged.header);
   for (const Slot slot : state::SlotRange(open_slots)) {
     PreparedAttempt& attempt = vote->get_attempt(slot);
-    attempt.is_predicted = (request.predicted_slots & state::to_mask(slot)) != 0;
     if (!conflicts_.check_deadline(attempt.header)) {
       continue;
     }
@@ -99,7 +119,7 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
       // Recovery could no longer release the intents in time.
       conflicts_.reject_attempt(attempt.header.id, Cause::kDeadlinePassed,
                                 attempt.header.criticality);
-    } else if (vote_on_slot(attempt, snapshot, is_memory_final)) {
+    } else if (vote_on_slot(attempt, snapshot, past_wait)) {
       fences_.record_vote(attempt);
       logged.yes_slots |= state::to_mask(slot);
       logged.promised_slots |= attempt.is_promised ? state::to_mask(slot) : 0;
@@ -120,13 +140,14 @@ void Voter::serve_prepare(site::Prepare request, bool is_memory_final,
   }
 }
 
-sched::RunQueue::Task Voter::make_retry_task(const PreparedAttempt& attempt, bool is_memory_final) {
+sched::RunQueue::Task Voter::make_retry_task(const PreparedAttempt& attempt, PastWait past_wait,
+                                             const std::optional<site::LockedTimestamp>& locked) {
   site::Prepare request{attempt.vote->logged.header, state::to_mask(attempt.header.id.slot),
                         attempt.header.deadline,     {},
                         Bytes(attempt.bytes),        attempt.is_predicted ? state::kAllSlots : 0};
   request.participants = attempt.vote->participants;
-  return [this, request = std::move(request), is_memory_final]() mutable {
-    serve_prepare(std::move(request), is_memory_final);
+  return [this, request = std::move(request), past_wait, locked]() mutable {
+    serve_prepare(std::move(request), past_wait, locked);
   };
 }
 
@@ -145,12 +166,13 @@ void Voter::delay_vote(const PreparedAttempt& attempt, const VoteCheck& check) {
   }
   auto slot = std::make_shared<WaitingSlot>();
   waiting_slots_.try_add_request(header.id, slot);
-  slot->waiter = conflicts_.wait_for(header, check.blockers, Preemption::kOutranked,
-                                     [slot, retry = make_retry_task(attempt, false)]() mutable {
-                                       slot.reset();
-                                       retry();
-                                     },
-                                     {&check.key, 1});
+  slot->waiter =
+      conflicts_.wait_for(header, check.blockers, Preemption::kOutranked,
+                          [slot, retry = make_retry_task(attempt, PastWait::kNone)]() mutable {
+                            slot.reset();
+                            retry();
+                          },
+                          {&check.key, 1});
 }
 
 // Invariant: a fence precedes the vote of the attempt that has brought it, both in the log and on
@@ -165,20 +187,20 @@ void Voter::raise_fences(PreparedVote& vote, SlotMask slots) {
 }
 
 // Slots vote in turn, so each sees the intents and promises of the earlier ones.
-bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final) {
+bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, PastWait past_wait) {
   const AttemptHeader& header = attempt.header;
   if (fences_.is_covered(attempt)) [[unlikely]] {
     conflicts_.reject_attempt(header.id, Cause::kSuperseded, header.criticality);
     return false;
   }
   if (checker_.exceeds_memory_limit(attempt)) {
-    if (is_memory_final) {
+    if (past_wait == PastWait::kMemory) {
       conflicts_.reject_attempt(header.id, Cause::kMemoryLimit, header.criticality);
     } else {
       // A client learns that its delete has committed before this site applies it.
       intents_.append_ready_writes(port_.log);
       port_.log.run_after({.entry_count = port_.log.get_appended_entry_count()},
-                          make_retry_task(attempt, true));
+                          make_retry_task(attempt, PastWait::kMemory));
     }
     return false;
   }
@@ -341,7 +363,7 @@ MonotonicTime Voter::poll() {
     acknowledgements_.clear();
     acknowledge_at_ = MonotonicTime::max();
   }
-  return std::min({acknowledge_at_, requester_.poll(), delayed_writes_.poll()});
+  return std::min({acknowledge_at_, requester_.poll(), delayed_writes_.poll(), pacer_.poll()});
 }
 
 }  // namespace firmdb::participant

@@ -9,6 +9,7 @@
 #include "participant/fence_enforcer.h"
 #include "participant/outcome_requester.h"
 #include "participant/vote_checker.h"
+#include "participant/vote_pacer.h"
 
 namespace firmdb::participant {
 
@@ -48,17 +49,23 @@ class Voter {
     ConflictManager::WaitHandle waiter;
   };
 
-  /// With `is_memory_final`, the memory limit rejects a slot instead of delaying it.
-  void serve_prepare(site::Prepare request, bool is_memory_final,
+  /// The last of these waits that a slot has had. It does not repeat that one or an earlier one.
+  enum class PastWait : std::uint8_t { kNone, kBacklog, kMemory };
+
+  void serve_prepare(site::Prepare request, PastWait past_wait,
                      const std::optional<site::LockedTimestamp>& locked = {});
   /// Repeats the logged votes on the slots of `request`. Returns those that need no vote.
   SlotMask skip_known_slots(const site::Prepare& request);
+  /// Hands those of `slots` that must wait to the VotePacer, and returns them.
+  SlotMask delay_bulk_slots(PreparedVote& vote, SlotMask slots,
+                            const std::optional<site::LockedTimestamp>& locked);
   /// `snapshot` precedes the proposal. Returns true for a yes vote.
-  bool vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, bool is_memory_final);
+  bool vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, PastWait past_wait);
   void raise_fences(PreparedVote& vote, SlotMask slots);
   void delay_vote(const PreparedAttempt& attempt, const VoteCheck& check);
   /// Returns a task that votes on `attempt` alone, with a new proposal.
-  sched::RunQueue::Task make_retry_task(const PreparedAttempt& attempt, bool is_memory_final);
+  sched::RunQueue::Task make_retry_task(const PreparedAttempt& attempt, PastWait past_wait,
+                                        const std::optional<site::LockedTimestamp>& locked = {});
   void release_slots(const state::ResolveRecord& resolution);
   void acknowledge_slots(state::BlockSlots slots);
 
@@ -71,6 +78,7 @@ class Voter {
   ConflictManager& conflicts_;
   OutcomeRequester requester_{port_, intents_, watermarks_};
   DelayedWriteMonitor delayed_writes_{port_, intents_, conflicts_};
+  VotePacer pacer_{port_, intents_, conflicts_};
   ActiveRequests<AttemptId, WaitingSlot> waiting_slots_;
   /// Logged outcomes to acknowledge, by home site.
   absl::btree_map<ShardId, site::Resolved> acknowledgements_;
