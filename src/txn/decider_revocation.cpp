@@ -108,9 +108,11 @@ void Decider::send_first_revocations(OpenBlock& block, SlotMask group, Revocatio
 }
 
 // Invariant: a revocation follows a logged promise, so no later leader accepts commit. None is sent
-// in SlotStage::kLearned, whose record may choose commit.
+// in SlotStage::kUnrevoked, which still accepts commit, or in SlotStage::kLearned, whose record may
+// choose commit.
 void Decider::send_revocation(const OpenBlock& block, SlotMask group, ShardId witness) {
-  if (get_logged_state(block, group).promised == state::kCommitBallot) {
+  if (block.is_in_stage(group, SlotStage::kUnrevoked) ||
+      get_logged_state(block, group).promised == state::kCommitBallot) {
     return;
   }
   const state::Acceptance abort{witness == block.header.witnesses.front() ? state::kOverrideBallot
