@@ -41,6 +41,21 @@ TEST(RecordTest, ValueThatTheFieldCannotHoldIsAnError) {
   }
 }
 
+TEST(RecordTest, ArrayFieldConvertsOrRejectsTheValueOfAnotherType) {
+  const auto find_two = [](std::string_view value) {
+    return run_statements(fmt::format(
+        "IF NOT FOUND THEN SELECT {} AS x INTO r; ELSE SELECT ARRAY[1::bigint] AS x INTO r; "
+        "END IF; result := 2 = ANY(r.x) AND cardinality(r.x) = 2;",
+        value));
+  };
+  for (const char* value : {"ARRAY[1, 2]", "ARRAY[1, 2::float8]", "'{ 1, 2}'"}) {
+    EXPECT_EQ(find_two(value), "true") << value;
+  }
+  for (const char* value : {"''", "'a'", "ARRAY['a']", "ARRAY[1.5::float8]", "2"}) {
+    EXPECT_TRUE(find_two(value).starts_with("ERROR")) << value;
+  }
+}
+
 TEST(RecordTest, FieldThatTheLastQueryLacksIsAnError) {
   const std::string expected =
       R"(ERROR: record is unassigned, or its last query lacks the field r.x)";

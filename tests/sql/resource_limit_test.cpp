@@ -53,6 +53,20 @@ TEST_F(ResourceLimitTest, CompiledFormOfAStatementIsBounded) {
   }
 }
 
+TEST_F(ResourceLimitTest, CompiledFormOfAScriptIsBounded) {
+  const std::string body = repeat_text("PERFORM repeat('a', 4096), repeat('b', 4096);", 5000);
+  std::string script;
+  for (int index = 0; index < 8; ++index) {
+    script += fmt::format("CREATE PROCEDURE large{}() LANGUAGE plpgsql AS $$ BEGIN {} END $$;",
+                          index, body);
+    if (index == 0) {
+      EXPECT_EQ(TestDatabase().apply_script(script).reason, Reason::kNone);
+    }
+  }
+  EXPECT_EQ(database.apply_script(script).message,
+            "size in bytes of the script's compiled code exceeds the limit of 268435456");
+}
+
 TEST_F(ResourceLimitTest, TokensAreCountedBeforeParsing) {
   const std::string expected = "number of tokens in a statement exceeds the limit of 262144";
   const std::string values = fmt::format("1 IN ({}1)", repeat_text("1,", 140'000));

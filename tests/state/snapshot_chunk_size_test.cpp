@@ -53,6 +53,22 @@ TEST(SnapshotChunkSize, EmptyRowSlotsAreScannedInSteps) {
   EXPECT_NE(restored.state.rows.find_row("last"), nullptr);
 }
 
+TEST(SnapshotChunkSize, LongItemIsSplitFromVersion8On) {
+  RowEpisodes row;
+  for (std::uint32_t rule = 1; rule <= 100; ++rule) {
+    row.episodes.push_back(
+        {.rule = rule, .skipped_sample = Bytes(60'000, static_cast<char>(rule))});
+  }
+  for (const ClusterVersion version : {kFirstClusterVersion, kClusterVersion8}) {
+    StateFixture source;
+    source.state.version.active = version;
+    source.state.load_episodes("sensor", row);
+    StateFixture restored;
+    EXPECT_EQ(copy_chunks(source, restored) < kMaxMessageBytes / 4, version == kClusterVersion8);
+    EXPECT_TRUE(encode_bytes(*restored.state.episodes.find("sensor")) == encode_bytes(row));
+  }
+}
+
 TEST(SnapshotChunkSize, VotesOfOneBlockAreSplit) {
   // Slot 1 waits at first, so both votes have its work.
   const TestSlot large_slot{2, {{Bytes(kMaxMessageBytes / 2, 'k'), program::AssignmentKind::kSet}}};

@@ -47,6 +47,14 @@ TEST_F(DeciderRecoveryTest, AnAcceptanceInThePollThatLogsThePromiseCancelsTheRev
                                 "to 1: Learn b1{0} promised 1 ballot 0 commit@10 chosen"}));
 }
 
+TEST_F(DeciderRecoveryTest, AResendSendsNoRevocationWhileAnAcceptanceCanCancelIt) {
+  propose_block(1);
+  advance_time(kRevocationTime + 1ms);
+  apply_entries(*this);
+  decider->resend_to_shard(ShardId{1});
+  EXPECT_EQ(receive_acceptance(2, 0b1), Lines{"log: Learn b1{0} ballot 0 commit@10 chosen"});
+}
+
 TEST_F(DeciderRecoveryTest, ARecoveryCommitsOneRevokedSlotAndAnotherAborts) {
   revoke_block(2);
   EXPECT_EQ(receive_report(2, 0b01, {4, Acceptance{4, make_commit(10)}}),
