@@ -64,16 +64,20 @@ bool ConflictManager::check_deadline(const AttemptHeader& header) {
   return true;
 }
 
+// Invariant: once a reader has lost its locks, this leader neither grants nor confirms any again.
 bool ConflictManager::check_locks(const AttemptHeader& header) {
-  if (const program::KeyRange* rows = revoked_readers_.find(header.deadline, header.id)) {
-    reject_attempt(header.id, Cause::kConflict, header.criticality, *rows);
-    return false;
+  const program::KeyRange* const rows = ended_readers_.find_revoked_rows(header.id);
+  const auto home = home_terms_.find(header.get_home());
+  if (rows == nullptr && (home == home_terms_.end() || header.id.block.term >= home->second)) {
+    return true;
   }
-  return true;
+  reject_attempt(header.id, Cause::kConflict, header.criticality,
+                 rows != nullptr ? *rows : program::KeyRange());
+  return false;
 }
 
-void ConflictManager::revoke_locks(const AttemptHeader& holder, program::KeyRange rows) {
-  revoked_readers_.insert(holder.deadline, holder.id, std::move(rows));
+void ConflictManager::revoke_locks(const AttemptHeader& holder, const program::KeyRange& rows) {
+  ended_readers_.revoke_reader(holder.id, rows);
   release_attempt(holder.id);
 }
 
@@ -106,13 +110,13 @@ void ConflictManager::preempt_blocker(const AttemptId& victim, Criticality criti
 std::size_t ConflictManager::clear_lock_conflicts(const AttemptHeader& requester, ByteView begin,
                                                   ByteView end, LockMode mode,
                                                   Preemption preemption, Blockers& blockers,
-                                                  const state::RowOperation* write) {
+                                                  program::ColumnMask columns) {
   if (locks_.empty()) {
     return 0;
   }
   Blockers conflicts;
   const std::size_t examined_count =
-      locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts, write);
+      locks_.find_conflicts(requester.transaction, begin, end, mode, conflicts, columns);
   for (const AttemptHeader* holder : conflicts) {
     if (!try_revoke_locks(requester, *holder, {begin, end}, preemption)) {
       blockers.push_back(holder);
@@ -221,12 +225,13 @@ void ConflictManager::release_slots(const BlockId& block, SlotMask slots) {
 
 void ConflictManager::handle_unlock(const site::Unlock& message) {
   if (port_.node.is_plausible_deadline(message.deadline)) {
-    ended_readers_.insert(message.deadline, message.attempt);
+    ended_readers_.end_reader(message.attempt, message.deadline);
   }
   release_attempt(message.attempt);
 }
 
 void ConflictManager::release_locks_before_term(ShardId home, state::Term term) {
+  home_terms_[home] = term;
   const auto& holders = locks_.get_holders();
   auto holder = holders.lower_bound({{home}});
   while (holder != holders.end() && holder->first.block < BlockId{home, term}) {
@@ -345,10 +350,14 @@ void ConflictManager::revoke_locks_of_silent_homes() {
 MonotonicTime ConflictManager::expire_locks() {
   report_expiries_.run_due_timers(port_.node.now.monotonic,
                                   [&](const TransactionId& id) { reported_waiters_.erase(id); });
-  ended_readers_.drop_expired(port_.node.now.wall);
-  revoked_readers_.drop_expired(port_.node.now.wall);
-  lock_expiries_.run_due_timers(port_.node.now.monotonic,
-                                [&](const AttemptId& attempt) { release_attempt(attempt); });
+  ended_readers_.drop_expired();
+  lock_expiries_.run_due_timers(port_.node.now.monotonic, [&](const AttemptId& attempt) {
+    // After a correction of a clock, the holder may still have time left.
+    if (locks_.get_holders().contains(attempt)) {
+      ended_readers_.revoke_reader(attempt, {});
+    }
+    release_attempt(attempt);
+  });
   if (!locks_.has_timestamp_locks()) [[likely]] {
     return lock_expiries_.get_next_time();
   }

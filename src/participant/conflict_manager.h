@@ -6,11 +6,11 @@
 
 #include <memory>
 
+#include "participant/ended_readers.h"
 #include "participant/lock_queue.h"
 #include "participant/lock_table.h"
 #include "sched/timer_queue.h"
 #include "site/leader_port.h"
-#include "state/expiring_map.h"
 
 namespace firmdb::participant {
 
@@ -52,9 +52,10 @@ class ConflictManager {
   bool check_deadline(const AttemptHeader& header);
   /// The same, and also false for a reader that home has ended.
   bool check_active(const AttemptHeader& header) {
-    return check_deadline(header) && ended_readers_.find(header.deadline, header.id) == nullptr;
+    return check_deadline(header) && !ended_readers_.is_ended(header.id);
   }
-  /// Returns false after rejecting a reader whose locks this leader has taken away.
+  /// Returns false after rejecting a reader whose locks this leader has taken away, or whose home
+  /// has a later leader.
   bool check_locks(const AttemptHeader& header);
   /// `rows` is as in site::Rejection.
   void reject_attempt(const AttemptId& attempt, Cause cause, Criticality criticality,
@@ -65,7 +66,7 @@ class ConflictManager {
   /// LockTable::find_conflicts().
   std::size_t clear_lock_conflicts(const AttemptHeader& requester, ByteView begin, ByteView end,
                                    LockMode mode, Preemption preemption, Blockers& blockers,
-                                   const state::RowOperation* write = nullptr);
+                                   program::ColumnMask columns = program::kAllColumns);
   void add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
                 program::ColumnMask columns = program::kAllColumns);
 
@@ -116,7 +117,7 @@ class ConflictManager {
   /// Until the deadline of `header`, wait_for() tells its home of each wait of its transaction.
   void report_waits(const AttemptHeader& header);
 
-  /// Releases locks whose deadline has passed, and the timestamp locks of silent homes. Returns
+  /// Revokes locks whose deadline has passed, and the timestamp locks of silent homes. Returns
   /// when to call it again.
   MonotonicTime expire_locks();
   [[nodiscard]] const LockTable& get_locks() const { return locks_; }
@@ -139,7 +140,7 @@ class ConflictManager {
   bool try_revoke_locks(const AttemptHeader& requester, const AttemptHeader& holder,
                         program::KeyRangeView range, Preemption preemption);
   /// `rows` are those that another attempt needs, if any.
-  void revoke_locks(const AttemptHeader& holder, program::KeyRange rows = {});
+  void revoke_locks(const AttemptHeader& holder, const program::KeyRange& rows = {});
   void revoke_locks_of_silent_homes();
   /// Tells home of the wait if it has asked for that.
   std::shared_ptr<Waiter> make_waiter(const AttemptHeader& header, sched::RunQueue::Task retry);
@@ -150,9 +151,9 @@ class ConflictManager {
 
   site::LeaderPort& port_;
   sched::RunQueue& queue_;
-  state::ExpiringMap<AttemptId> ended_readers_;
-  /// With the rows for which each has lost its locks.
-  state::ExpiringMap<AttemptId, program::KeyRange> revoked_readers_;
+  EndedReaders ended_readers_{port_.node};
+  /// From release_locks_before_term().
+  absl::btree_map<ShardId, state::Term> home_terms_;
   LockTable locks_;
   LockTable reservations_;
   sched::TimerQueue<AttemptId> lock_expiries_;

@@ -27,4 +27,19 @@ ByteView KeyRangeSet::find_range_end(ByteView key) const {
   return next != begins_.end() && next->second <= key ? ByteView(next->first) : ByteView();
 }
 
+std::vector<program::KeyRange> KeyRangeSet::list_gaps(program::KeyRange range) const {
+  std::vector<program::KeyRange> gaps;
+  for (auto next = begins_.upper_bound(range.begin);
+       next != begins_.end() && next->second < range.end; ++next) {
+    if (range.begin < next->second) {
+      gaps.push_back({range.begin, next->second});
+    }
+    range.begin = next->first;
+  }
+  if (range.begin < range.end) {
+    gaps.push_back(std::move(range));
+  }
+  return gaps;
+}
+
 }  // namespace firmdb::participant

@@ -15,6 +15,8 @@ class KeyRangeSet {
   [[nodiscard]] bool has_any_key(ByteView begin, ByteView end) const;
   /// Returns the end of the range that has `key`, or an empty view. It lasts until add_range().
   [[nodiscard]] ByteView find_range_end(ByteView key) const;
+  /// Returns the parts of `range`, which is not a point, that are outside the set.
+  [[nodiscard]] std::vector<program::KeyRange> list_gaps(program::KeyRange range) const;
 
  private:
   /// The first key of each range, by the key that follows the range.

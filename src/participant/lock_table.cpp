@@ -5,11 +5,15 @@ namespace {
 
 constexpr std::size_t kMaxIndexedLocks = 32;
 
+bool have_common_column(program::ColumnMask left, program::ColumnMask right) {
+  return left == program::kAllColumns || right == program::kAllColumns || (left & right) != 0;
+}
+
 }  // namespace
 
 std::size_t LockTable::find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
                                       LockMode mode, Blockers& conflicts,
-                                      const state::RowOperation* write) const {
+                                      program::ColumnMask columns) const {
   const std::uint64_t search = ++search_count_;
   const auto list_holder = [&](const Holder& holder) {
     if (holder.header.transaction != requester &&
@@ -21,18 +25,19 @@ std::size_t LockTable::find_conflicts(const TransactionId& requester, ByteView b
   for (auto entry = point_grants_.lower_bound(begin);
        entry != point_grants_.end() && (end.empty() ? entry->first == begin : entry->first < end);
        ++entry, ++examined_count) {
-    if (mode == LockMode::kExclusive || entry->second.mode == LockMode::kExclusive) {
+    if (const Grant& grant = entry->second;
+        (mode == LockMode::kExclusive || grant.mode == LockMode::kExclusive) &&
+        have_common_column(columns, grant.columns)) {
       list_holder(*entry->second.holder);
     }
   }
   const auto has_conflict = [&](const auto& columns_and_keys) {
-    const auto& [columns, keys] = columns_and_keys;
-    return keys.has_any_key(begin, end) && (write == nullptr || columns == program::kAllColumns ||
-                                            (get_written_columns(*write) & columns) != 0);
+    const auto& [locked_columns, keys] = columns_and_keys;
+    return have_common_column(columns, locked_columns) && keys.has_any_key(begin, end);
   };
   for (const auto& [id, holder] : large_holders_) {
-    if (mode == LockMode::kExclusive ? std::ranges::any_of(holder->locked_keys, has_conflict)
-                                     : holder->exclusive_keys.has_any_key(begin, end)) {
+    if ((mode == LockMode::kExclusive || holder->exclusive_keys.has_any_key(begin, end)) &&
+        std::ranges::any_of(holder->locked_keys, has_conflict)) {
       list_holder(*holder);
     }
   }
@@ -43,22 +48,24 @@ bool LockTable::add_lock(const AttemptHeader& header, const program::KeyRange& r
                          Timestamp clock, program::ColumnMask columns) {
   const auto [entry, is_first] = holders_.try_emplace(header.id, Holder{header, clock});
   Holder& holder = entry->second;
-  const auto is_same = [&](const Lock& lock) { return lock.mode == mode && lock.range == range; };
+  const auto is_same = [&](const Lock& lock) {
+    return lock.mode == mode && lock.columns == columns && lock.range == range;
+  };
   if (std::ranges::any_of(std::span(holder.locks).first(holder.indexed_count), is_same)) {
     return false;
   }
   if (range.is_point() && holder.locks.size() == holder.indexed_count &&
       holder.indexed_count < kMaxIndexedLocks) {
-    point_grants_.emplace(range.begin, Grant{&holder, mode});
+    point_grants_.emplace(range.begin, Grant{&holder, mode, columns});
     ++holder.indexed_count;
-    holder.locks.push_back({range, mode});
+    holder.locks.push_back({range, mode, columns});
     return is_first;
   }
   const bool adds_exclusive_keys =
       mode == LockMode::kExclusive && holder.exclusive_keys.add_range(range);
   if (holder.locked_keys[columns].add_range(range) || adds_exclusive_keys) {
     large_holders_.emplace(header.id, &holder);
-    holder.locks.push_back({range, mode});
+    holder.locks.push_back({range, mode, columns});
   }
   return is_first;
 }

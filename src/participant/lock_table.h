@@ -20,6 +20,7 @@ class LockTable {
   struct Lock {
     program::KeyRange range;
     LockMode mode = LockMode::kShared;
+    program::ColumnMask columns = program::kAllColumns;
   };
   struct Holder {
     AttemptHeader header;
@@ -44,11 +45,11 @@ class LockTable {
 
   /// Appends the other holders whose locks conflict with `mode` on the keys in [begin, end), or on
   /// the key `begin` if `end` is empty. Returns the number of grants and holders that it examined.
-  /// `write` is set for a vote, which passes the locks on columns that it does not write.
+  /// It passes the locks that have none of `columns`.
   std::size_t find_conflicts(const TransactionId& requester, ByteView begin, ByteView end,
                              LockMode mode, Blockers& conflicts,
-                             const state::RowOperation* write = nullptr) const;
-  /// Returns true if this is the attempt's first lock. A single key is locked with all columns.
+                             program::ColumnMask columns = program::kAllColumns) const;
+  /// Returns true if this is the attempt's first lock.
   bool add_lock(const AttemptHeader& header, const program::KeyRange& range, LockMode mode,
                 Timestamp clock = {}, program::ColumnMask columns = program::kAllColumns);
   /// Returns false if the attempt has no lock.
@@ -73,6 +74,7 @@ class LockTable {
   struct Grant {
     const Holder* holder = nullptr;
     LockMode mode = LockMode::kShared;
+    program::ColumnMask columns = program::kAllColumns;
   };
 
   std::map<AttemptId, Holder> holders_;

@@ -73,6 +73,24 @@ ByteView find_row_padding(const program::Catalog* catalog, ByteView key) {
   return table != nullptr ? ByteView(table->row_padding) : ByteView();
 }
 
+/// The columns on which the lock of `item` conflicts with other locks. Every reader uses the
+/// primary key, which no update changes. A vote meets the locks on the other columns that it
+/// writes.
+program::ColumnMask select_contested_columns(const CatalogGetter& get_catalog,
+                                             const site::ReadItem& item) {
+  program::ColumnMask columns = get_used_columns(item.sample_filter);
+  const program::Catalog* const catalog = columns != program::kAllColumns ? get_catalog() : nullptr;
+  const program::Table* const table =
+      catalog != nullptr ? catalog->find_table(program::get_table_id(item.range.begin)) : nullptr;
+  if (table == nullptr) {
+    return program::kAllColumns;
+  }
+  for (const program::ColumnIndex column : table->primary_key) {
+    columns &= column < program::kLastMaskBit ? ~program::get_column_bit(column) : columns;
+  }
+  return columns == 0 && item.lock == LockMode::kExclusive ? program::kAllColumns : columns;
+}
+
 /// Appends the site::ReadResult of an item whose `rows` follow `earlier_rows`.
 void encode_result(ByteWriter& writer, std::uint32_t index, const program::StoredRows& earlier_rows,
                    const program::StoredRows& rows) {
@@ -306,18 +324,19 @@ bool ReadService::acquire_locks(const std::shared_ptr<PendingRead>& pending) {
   Blockers blockers;
   for (; index < request.items.size() && cost < kMaxStepCost; ++index) {
     const site::ReadItem& item = request.items[index];
-    // The lock of a range's first page covers the later ones.
-    if (item.lock == LockMode::kNone || is_system_key(item.range.begin) || item.page_columns != 0) {
+    // A later page locks its range too, because another leader may have served the earlier ones.
+    if (item.lock == LockMode::kNone || is_system_key(item.range.begin)) {
       continue;
     }
     const bool is_contended =
         can_queue_for_lock(*pending) &&
         (pending->has_queued_for_lock || conflicts_.has_lock_queue(item.range.begin));
     const Preemption preemption = is_contended ? Preemption::kLessUrgent : Preemption::kOutranked;
-    cost += (kLockCost * get_row_cost(item.range.begin)) +
-            conflicts_.clear_lock_conflicts(
-                request.header, item.range.begin, item.range.end, item.lock,
-                request.is_predicted ? Preemption::kNone : preemption, blockers);
+    cost +=
+        (kLockCost * get_row_cost(item.range.begin)) +
+        conflicts_.clear_lock_conflicts(request.header, item.range.begin, item.range.end, item.lock,
+                                        request.is_predicted ? Preemption::kNone : preemption,
+                                        blockers, select_contested_columns(get_catalog_, item));
     if (!blockers.empty()) {
       break;
     }

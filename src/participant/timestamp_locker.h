@@ -18,12 +18,14 @@ class TimestampLocker {
 
  private:
   struct PendingRequest {
-    /// Its `ranges` are the rows that remain, and its `tables` those that are locked as a whole.
+    /// Its `ranges` are the rows that remain.
     site::LockTimestamp request;
     ConflictManager::WaitHandle waiter;
   };
 
-  void select_small_tables(site::LockTimestamp& request) const;
+  /// Locks the rows of `table` on which no other transaction has a lock or an undecided intent.
+  /// Returns false, without any effect, if the table is large.
+  bool try_lock_free_rows(const AttemptHeader& header, program::TableId table);
   void serve_request(const std::shared_ptr<PendingRequest>& pending);
   /// Locks `range`, and removes from it the leading rows without an undecided intent. Returns true
   /// if those are all of them.

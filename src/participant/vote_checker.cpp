@@ -32,6 +32,25 @@ void limit_crossing_wait(const PreparedAttempt& attempt,
   }
 }
 
+/// Whether the owner of `intent` must not wait for the other intents of its row. Exact execution
+/// would read a row that has a speculative guard, and so would wait for them too.
+bool must_yield(const Intent& intent) {
+  const PreparedAttempt& owner = *intent.owner;
+  const auto is_own_term = [&](const program::ShareTerm& term) {
+    return &owner.intents[term.row_index] == &intent;
+  };
+  return owner.is_predicted &&
+         (owner.header.parent || std::ranges::none_of(owner.guards, [&](const auto& share) {
+            return share.is_speculative() && std::ranges::any_of(share.terms, is_own_term);
+          }));
+}
+
+void yield_to_blockers(bool should_yield, VoteCheck& check) {
+  if (should_yield && !check.blockers.empty()) {
+    check = {Cause::kPredictionBlocked};
+  }
+}
+
 }  // namespace
 
 bool VoteChecker::exceeds_memory_limit(const PreparedAttempt& attempt) const {
@@ -57,7 +76,7 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
   if (conflicts_.get_locks().has_timestamp_locks()) [[unlikely]] {
     // A guard reads its row, so this precedes the guards, and covers the rows without a write.
     check_timestamp_locks(attempt, check);
-    if (!check.blockers.empty()) {
+    if (check.cause || !check.blockers.empty()) {
       return check;
     }
   }
@@ -91,24 +110,37 @@ VoteCheck VoteChecker::check_attempt(PreparedAttempt& attempt) {
     check.key = intent.operation.key;
     if (intent.operation.kind && !is_far_from_bounds) {
       check_write(intent, check);
+      yield_to_blockers(must_yield(intent), check);
     }
-    if (intent.operation.kind && !check.cause) {
+    if (intent.operation.kind && !check.cause && !conflicts_.get_locks().empty() &&
+        (check.blockers.empty() || !attempt.is_predicted)) {
       conflicts_.clear_lock_conflicts(
           attempt.header, intent.operation.key, {}, LockMode::kExclusive,
           attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked, check.blockers,
-          &intent.operation);
+          get_written_columns(intent.operation));
+      yield_to_blockers(attempt.is_predicted, check);
     }
   }
   return check;
 }
 
-void VoteChecker::check_timestamp_locks(const PreparedAttempt& attempt, VoteCheck& check) {
+void VoteChecker::check_timestamp_locks(PreparedAttempt& attempt, VoteCheck& check) {
+  // A wrong prediction takes no lock away.
+  if (std::ranges::any_of(attempt.guards, &program::GuardShare::is_speculative)) {
+    guards_.begin_for_any_position();
+    check_guards(attempt, check);
+    if (check.cause == Cause::kMispredicted) {
+      return;
+    }
+    check = {};
+  }
   for (const Intent& intent : attempt.intents) {
     check.key = intent.operation.key;
     check.blockers = conflicts_.revoke_timestamp_locks(
         attempt.header, {check.key, {}}, LockTable::kPendingTimestamp,
         attempt.is_predicted ? Preemption::kNone : Preemption::kOutranked);
     if (!check.blockers.empty()) {
+      yield_to_blockers(attempt.is_predicted, check);
       return;
     }
   }
@@ -119,6 +151,7 @@ void VoteChecker::check_reservations(PreparedAttempt& attempt, VoteCheck& check)
     const ByteView key = intent.operation.key;
     check.blockers = conflicts_.list_reservations(attempt.header, key, LockMode::kShared);
     if (!check.blockers.empty()) {
+      yield_to_blockers(must_yield(intent), check);
       return;
     }
     if (attempt.is_promised && !attempt.guards.empty()) {
@@ -131,7 +164,7 @@ void VoteChecker::check_reservations(PreparedAttempt& attempt, VoteCheck& check)
 // Less critical intents make room, for themselves and for the committed ones behind them.
 void VoteChecker::check_full_row(const Intent& intent, std::size_t excess_count, VoteCheck& check) {
   const AttemptHeader& header = intent.owner->header;
-  if (intent.owner->is_predicted) {
+  if (must_yield(intent)) {
     check.cause = Cause::kPredictionBlocked;
     return;
   }

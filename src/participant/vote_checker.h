@@ -32,7 +32,7 @@ class VoteChecker {
   VoteCheck check_attempt(PreparedAttempt& attempt);
 
  private:
-  void check_timestamp_locks(const PreparedAttempt& attempt, VoteCheck& check);
+  void check_timestamp_locks(PreparedAttempt& attempt, VoteCheck& check);
   void check_reservations(PreparedAttempt& attempt, VoteCheck& check);
   void check_full_row(const Intent& intent, std::size_t excess_count, VoteCheck& check);
   void check_guards(PreparedAttempt& attempt, VoteCheck& check);

@@ -231,9 +231,8 @@ bool Voter::vote_on_slot(PreparedAttempt& attempt, Timestamp snapshot, PastWait 
                                           .timestamp = snapshot,
                                           .cells = list_speculated_cells(attempt)},
                           header.criticality);
-  } else if (check.cause || attempt.is_predicted) {
-    conflicts_.reject_attempt(header.id, check.cause.value_or(Cause::kPredictionBlocked),
-                              header.criticality);
+  } else if (check.cause) {
+    conflicts_.reject_attempt(header.id, *check.cause, header.criticality);
   } else {
     delay_vote(attempt, check);
   }

@@ -98,6 +98,9 @@ struct Effects {
   bool owns_hold_off = false;
   /// See ExecutionContext::skips_inserts.
   bool has_skipped_insert = false;
+  /// A prediction has chosen a branch or has fired a rule, so exact reads may need other rows. It
+  /// is valid whatever the run's status.
+  bool has_predicted_branch = false;
   std::vector<ArmingChange> arming_changes;
   /// The cells of the result that are NULL in place of a Write::returned_columns value.
   ReturnedTotals returned;

@@ -381,6 +381,10 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   return true;
 }
 
+UsedColumns make_column_filter(const Table& table, ColumnMask columns) {
+  return {columns | get_key_mask(table) | get_column_bit(table.site_column)};
+}
+
 bool narrow_ranges(const Execution& execution, const Table& table, ColumnMask columns,
                    bool is_for_update, std::span<PlannedRead> plan) {
   if (!execution.context->use_intents || table.kind != TableKind::kDurable) {
@@ -389,8 +393,7 @@ bool narrow_ranges(const Execution& execution, const Table& table, ColumnMask co
   bool has_range = false;
   for (PlannedRead& read : plan) {
     if (!read.request.range.is_point()) {
-      read.request.sample_filter =
-          UsedColumns{columns | get_key_mask(table) | get_column_bit(table.site_column)};
+      read.request.sample_filter = make_column_filter(table, columns);
       read.request.is_for_update = is_for_update;
       has_range = true;
     }

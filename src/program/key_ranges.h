@@ -41,6 +41,9 @@ bool has_converted_key(const Scan& scan);
 /// Returns false if a key is unknown.
 bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan);
 
+/// The filter of a read that depends only on `columns` and the primary key.
+UsedColumns make_column_filter(const Table& table, ColumnMask columns);
+
 /// Makes the key ranges of `plan` depend only on `columns` and the primary key, if the run may use
 /// intents: UsedColumns. Returns whether it has changed a request.
 bool narrow_ranges(const Execution& execution, const Table& table, ColumnMask columns,

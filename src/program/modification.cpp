@@ -165,16 +165,18 @@ class Modification {
     }
     narrow_reads(plan);
     if (query_.is_pageable) {
+      std::ranges::for_each(plan, [&](PlannedRead& read) { narrow_key_read(read.request); });
       return modify_ranges(plan);
     }
     bool is_known = true;
-    for (const PlannedRead& read : plan) {
+    for (PlannedRead& read : plan) {
       LazyUpdate update;
       if (!is_lazy ||
           !try_update_lazily(execution_, query_, get_handle(read.request), result_, update)) {
         // The run that has the readings needs no lock for an intent.
         const bool is_deferred =
             update.has_unknown_operand && execution_.store->awaits_only_readings();
+        narrow_key_read(read.request);
         is_known = !is_deferred && modify_ranges({&read, 1}) && is_known;
       } else if (!update.rules.empty()) {
         events_.emplace_back(std::move(update));
@@ -183,24 +185,45 @@ class Modification {
     return is_known;
   }
 
+  /// Those that the statement and its rules read.
+  [[nodiscard]] ColumnMask get_read_columns() const {
+    const RuleEvent event =
+        query_.kind == QueryKind::kUpdate ? RuleEvent::kUpdate : RuleEvent::kDelete;
+    return query_.used_columns |
+           (table_.rule_index != nullptr
+                ? select_row_columns(table_, table_.rule_index->get_used_cells(event))
+                : 0);
+  }
+
+  /// The constraints of all columns that share the last bit are checked together.
+  [[nodiscard]] ColumnMask get_used_columns() const {
+    return get_read_columns() | (query_.updated_columns & get_column_bit(kLastMaskBit));
+  }
+
   void narrow_reads(ReadPlan& plan) {
     if (std::ranges::all_of(plan, [](const auto& read) { return read.request.range.is_point(); })) {
       return;
     }
     const bool is_update = query_.kind == QueryKind::kUpdate;
     const ColumnMask written_columns = is_update ? query_.updated_columns : kAllColumns;
-    ColumnMask columns = query_.used_columns;
-    if (table_.rule_index != nullptr) {
-      columns |= select_row_columns(
-          table_,
-          table_.rule_index->get_used_cells(is_update ? RuleEvent::kUpdate : RuleEvent::kDelete));
-    }
     // Two runs of a statement that does not write what it reads cannot invalidate each other.
-    const bool needs_lock = !is_update || (columns & written_columns) != 0;
-    // The constraints of all columns that share the last bit are checked together.
-    columns |= query_.updated_columns & get_column_bit(kLastMaskBit);
-    if (narrow_ranges(execution_, table_, columns, needs_lock, plan)) {
+    const bool needs_lock = !is_update || (get_read_columns() & written_columns) != 0;
+    if (narrow_ranges(execution_, table_, get_used_columns(), needs_lock, plan)) {
       checked_columns_ = written_columns;
+    }
+  }
+
+  /// Keeps the update of one row out of the way of the range updates of other columns.
+  void narrow_key_read(ReadRequest& request) {
+    if (query_.kind != QueryKind::kUpdate || !request.range.is_point() ||
+        !execution_.context->use_intents || table_.kind != TableKind::kDurable) {
+      return;
+    }
+    // Only the whole row shows whether an earlier intent on it overflows.
+    if (RowHandle& row = get_handle(request); !row.is_read && !row.write_index) {
+      row.is_for_update |= !request.is_optional;
+      request.sample_filter = make_column_filter(table_, get_used_columns());
+      checked_columns_ = query_.updated_columns;
     }
   }
 

@@ -193,7 +193,8 @@ bool RowStore::append_rows(const Table& table, const std::optional<StoredRows>& 
 }
 
 RowHandle* RowStore::find_locking_handle(const Table& table, const ReadRequest& request) {
-  if (table.kind != TableKind::kDurable || !request.range.is_point() || request.is_optional) {
+  if (table.kind != TableKind::kDurable || !request.range.is_point() || request.is_optional ||
+      std::holds_alternative<UsedColumns>(request.sample_filter)) {
     return nullptr;
   }
   if (request.is_for_update) {

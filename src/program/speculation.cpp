@@ -324,12 +324,15 @@ Datum make_speculative(Execution& execution, RowHandle& row, Datum value) {
   return make_symbolic(execution, symbol);
 }
 
-Datum decide_condition(Execution& execution, Datum condition, bool is_likely) {
+Datum decide_condition(Execution& execution, Datum condition, bool is_likely, bool has_else) {
+  const std::size_t guard_count = execution.speculative_guard_count;
   if (is_speculative(condition) && execution.charge_steps(4 * condition.symbol->node_count)) {
     for (const bool value : {is_likely, !is_likely}) {
       if (Speculation speculation(execution);
           speculation.assume_condition(*condition.symbol, {value, !value}) &&
           speculation.try_commit()) {
+        execution.effects->has_predicted_branch |=
+            (value || has_else) && execution.speculative_guard_count > guard_count;
         return make_boolean(value);
       }
     }

@@ -17,7 +17,8 @@ Datum make_speculative(Execution& execution, RowHandle& row, Datum value);
 
 /// Returns true, unknown, or a known value that is not true. `is_likely` is the prediction if
 /// ExecutionContext::predictions allow both. A condition that no guards can verify reads its rows.
-Datum decide_condition(Execution& execution, Datum condition, bool is_likely);
+/// Without `has_else`, a run in which it is not true only omits work.
+Datum decide_condition(Execution& execution, Datum condition, bool is_likely, bool has_else = true);
 
 /// Like resolve_datum(), but a cell that has a prediction is guarded to equal it instead of being
 /// read.

@@ -85,6 +85,8 @@ struct TemplatePath {
   std::vector<TemplateWrite> writes;
   std::vector<TemplateGuard> guards;
   std::size_t term_count = 0;
+  /// As in Effects.
+  bool has_predicted_branch = false;
   /// Pairs of indexes into `rows` that must be in site and key order, as a query visits them.
   std::vector<std::pair<std::uint32_t, std::uint32_t>> ordered_rows;
   /// Without its columns. The cells of `result_registers` are NULL.

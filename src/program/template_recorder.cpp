@@ -195,6 +195,7 @@ std::unique_ptr<const TemplatePath> TemplateRecorder::finish_path() {
                (kMaxResultBytes - execution_.result_bytes) / (1 + path_->result_registers.size()));
   path_->result = std::move(*execution_.result);
   path_->returned = effects.returned;
+  path_->has_predicted_branch = effects.has_predicted_branch;
   path_->base_step_count = execution_.step_count;
   return std::move(path_);
 }

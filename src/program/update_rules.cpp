@@ -31,7 +31,7 @@ bool decide_rule(Execution& execution, const Rule& rule, const LazyUpdate& updat
     holds = combine_conditions(execution, Operation::kAnd,
                                make_speculative(execution, *update.row, update.found), holds);
   }
-  holds = decide_condition(execution, holds, false);
+  holds = decide_condition(execution, holds, false, false);
   // An error counts only if the row exists, and that of a separate rule does not abort the writer.
   execution.is_error_speculative = execution.error.has_value();
   return holds.is_boolean(true) && !execution.error;

@@ -137,7 +137,9 @@ void encode_write_set(SortedRows rows, std::span<SiteTerm> terms, bool is_uncond
     const bool has_write =
         (*first_row)->operation.kind ||
         std::any_of(first_row, last_row, [](auto* row) { return row->operation.kind.has_value(); });
-    writes.parts.push_back({shard, begin, get_offset(), !has_write});
+    writes.parts.push_back(
+        {shard, begin, get_offset(), !has_write,
+         std::any_of(first_term, last_term, std::mem_fn(&SiteTerm::is_speculative))});
     first_row = last_row;
     first_term = last_term;
   }

@@ -17,6 +17,7 @@ struct WriteSet {
     std::uint32_t end = 0;
     /// It has guards, and no write.
     bool is_guard_only = false;
+    bool has_speculative_guard = false;
   };
 
   /// In shard order.
@@ -24,8 +25,9 @@ struct WriteSet {
   ByteWriter bytes;
   ByteWriter scratch;
   ReturnedTotals returned;
-  /// Set only by run_write_template().
+  /// These two are set only by run_write_template().
   ResultSet result;
+  bool has_predicted_branch = false;
 
   void clear() {
     parts.erase(parts.begin(), parts.end());

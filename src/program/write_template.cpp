@@ -54,6 +54,7 @@ class PathRun {
     }
     encode_write_set(used_rows_, terms_, is_unconditional, writes);
     writes.returned = path_.returned;
+    writes.has_predicted_branch = path_.has_predicted_branch;
     return true;
   }
 

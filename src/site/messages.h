@@ -142,7 +142,7 @@ struct LockTimestamp {
   AttemptHeader header;
   Timestamp timestamp{};
   std::vector<program::KeyRange> ranges;
-  /// Each is locked as a whole if it has few rows at the site.
+  /// Each is locked if it has few rows at the site, apart from the rows that others use.
   std::vector<program::TableId> tables;
   /// The site raises these before it chooses the timestamp.
   std::vector<state::Fence> fences;
@@ -223,7 +223,7 @@ enum class Cause : std::uint8_t {
   kMemoryLimit,
   /// Ends nothing: a request waits for another transaction. See Read::has_optional_reads.
   kWaiting,
-  /// A predicted child may never be triggered, so it gets this instead of preempting or waiting.
+  /// A predicted child or branch may never run, so it gets this instead of preempting or waiting.
   kPredictionBlocked,
   /// A state::Fence covers the attempt.
   kSuperseded,

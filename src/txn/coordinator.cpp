@@ -124,12 +124,38 @@ bool Coordinator::can_abort(const Transaction& transaction) const {
          (!id.has_slot() || decider_.can_drop_attempt(id));
 }
 
+bool Coordinator::is_shed(const Transaction& transaction) const {
+  const sched::LoadPolicy& policy = context_.node.policy;
+  return transaction.get_criticality() < std::min(policy.admission_level, policy.top_criticality);
+}
+
+// Invariant: a branch that only a prediction has chosen ends no transaction that has time left.
+bool Coordinator::try_repeat_speculative_failure(Transaction& transaction, Reason reason) {
+  if (!transaction.attempt.has_predicted_branch) [[likely]] {
+    return false;
+  }
+  const bool is_load = reason == Reason::kOverload || reason == Reason::kConflict;
+  const bool depends_on_rows =
+      reason == Reason::kDeadlineMissed || reason == Reason::kSiteUnreachable ||
+      reason == Reason::kStaleReading || reason == Reason::kLimitExceeded ||
+      reason == Reason::kCatalogChanged;
+  return (is_load ? !is_shed(transaction) : depends_on_rows) &&
+         execution_.has_time_to_restart(transaction) &&
+         execution_.get_speculator().try_rerun_exactly(transaction);
+}
+
 void Coordinator::abort_transaction(Transaction& transaction, Error error) {
+  if (try_repeat_speculative_failure(transaction, error.reason)) {
+    return;
+  }
   release_attempt(transaction);
   finish_transaction(transaction, Status::kAborted, std::move(error));
 }
 
 void Coordinator::refuse_transaction(Transaction& transaction, Error error) {
+  if (try_repeat_speculative_failure(transaction, error.reason)) {
+    return;
+  }
   const bool has_run_before = transaction.timeline.attempt_count > 1 ||
                               (transaction.client && transaction.client->step > 0);
   release_attempt(transaction);
@@ -139,13 +165,10 @@ void Coordinator::refuse_transaction(Transaction& transaction, Error error) {
 
 void Coordinator::restart_transaction(Transaction& transaction, Error error_if_denied,
                                       bool is_charged) {
-  const sched::LoadPolicy& policy = context_.node.policy;
-  const bool is_shed = is_charged && transaction.get_criticality() <
-                                         std::min(policy.admission_level, policy.top_criticality);
   // An inherited interactive transaction is at its first statement, which its client replays.
   if (transaction.timeline.attempt_count >= kMaxAttemptCount ||
       (error_if_denied.reason != Reason::kLeaderChanged &&
-       (transaction.is_interactive() || is_shed))) {
+       (transaction.is_interactive() || (is_charged && is_shed(transaction))))) {
     context_.node.metrics.increment(Counter::kRestartsDenied);
     abort_transaction(transaction, std::move(error_if_denied));
     return;

@@ -63,7 +63,8 @@ class Coordinator final : private DeciderListener {
 
   /// False once its attempt is proposed or it has ended.
   [[nodiscard]] bool can_abort(const Transaction& transaction) const;
-  /// These three require can_abort().
+  /// These three require can_abort(). The first two restart a transaction whose failure may be that
+  /// of a wrongly predicted branch.
   void abort_transaction(Transaction& transaction, Error error);
   void refuse_transaction(Transaction& transaction, Error error);
   /// A restart with `is_charged` is new work, so it is denied in a class that the site sheds.
@@ -78,6 +79,8 @@ class Coordinator final : private DeciderListener {
   /// Returns false if `child` has read a row that its parent replaces. It then runs again later.
   bool check_parent_rows(Transaction& child);
   void discard_early_children(Run& run);
+  /// A request of the attempt has yielded: site::Cause::kPredictionBlocked.
+  void handle_blocked_attempt(Transaction& transaction);
   /// `firings` are the guessed children of `check`, which cannot write and waits for its reads.
   void start_predicted_children(Transaction& check, std::vector<state::Firing> firings);
   /// Call before `check` sends another request, which might wait for their intents.
@@ -114,6 +117,9 @@ class Coordinator final : private DeciderListener {
   // coordinator.cpp
   Transaction& add_transaction(TransactionInfo&& info);
   Transaction& add_firing(const state::Firing& firing, TransactionInfo&& info);
+  [[nodiscard]] bool is_shed(const Transaction& transaction) const;
+  /// Returns true if the attempt, which fails for `reason`, runs again without speculation.
+  bool try_repeat_speculative_failure(Transaction& transaction, Reason reason);
   void release_attempt(Transaction& transaction);
   void discard_child(Transaction& child);
   void finish_transaction(Transaction& transaction, Status status, Error error);

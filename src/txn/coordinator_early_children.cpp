@@ -25,7 +25,21 @@ void Coordinator::start_early_children(Transaction& parent) {
   }
   const auto rows = std::make_shared<const WrittenRows>(std::move(run.written_rows));
   for (const TransactionId& id : run.early_children) {
-    transactions_.find(id)->parent_rows = rows;
+    Transaction& child = *transactions_.find(id);
+    child.parent_rows = rows;
+    child.has_speculative_parent = parent.has_unconfirmed_branch();
+  }
+}
+
+void Coordinator::handle_blocked_attempt(Transaction& transaction) {
+  if (transaction.is_predicted) {
+    // This verdict is discarded, and the child starts again if it is triggered.
+    transaction.attempt.has_predicted_branch = false;
+    abort_transaction(transaction, {Reason::kConflict});
+  } else if (transaction.is_guessed_child()) {
+    run_after_parent(transaction);
+  } else if (!execution_.get_speculator().try_rerun_exactly(transaction)) {
+    restart_transaction(transaction, {Reason::kConflict}, false);
   }
 }
 

@@ -107,12 +107,16 @@ Run& Execution::begin_reader(Transaction& transaction) {
   Attempt& attempt = transaction.attempt;
   Run& run = attempt.get_run();
   run.reader = attempt.header.id = {{context_.get_shard(), context_.term, ++reader_count_}};
+  run.reader_deadline = attempt.header.deadline;
   run.snapshot = attempt.timestamp;
   run.has_outdated_catalog = transaction.catalog != catalogs_.get_latest();
   if (transaction.lineage.is_shadow() || transaction.probe) [[unlikely]] {
     run.reads.disable_locks();
   } else if (!transaction.is_interactive() && transaction.program->can_write) {
     run.reads.request_sample_rate();
+  }
+  if (transaction.avoids_locks) [[unlikely]] {
+    run.reads.disable_locks();
   }
   readers_.emplace(reader_count_, &transaction);
   return run;
@@ -130,8 +134,8 @@ void Execution::release_locks(const Attempt& attempt) {
   const Run& run = *attempt.run;
   for (const ShardId shard :
        run.timestamp_locks ? run.timestamp_locks->shards : run.reads.list_locked_shards()) {
-    const WallTime deadline = attempt.header.deadline;
-    context_.send_release(shard, site::Unlock{*attempt.run->reader, deadline}, deadline);
+    context_.send_release(shard, site::Unlock{*run.reader, run.reader_deadline},
+                          run.reader_deadline);
   }
 }
 
@@ -255,6 +259,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
                             effects)
           : execute_deferred(execution, source, effects);
   context_.node.charge_steps(result.step_count);
+  transaction.attempt.has_predicted_branch |= effects.has_predicted_branch;
   if (is_first_call_run) {
     is_local_program_[transaction.program->id % is_local_program_.size()] =
         result.status != ExecutionStatus::kNeedsRows;
@@ -322,6 +327,7 @@ bool Execution::try_run_template(Transaction& transaction) {
     return false;
   }
   static const program::Effects kNoEffects;
+  transaction.attempt.has_predicted_branch = writes_.has_predicted_branch;
   if (transaction.client || !writes_.result.columns.empty()) {
     transaction.attempt.get_run().result = std::exchange(writes_.result, {});
   }
@@ -514,6 +520,21 @@ void Execution::await_sample(Transaction& transaction, Error error,
   send_requests(transaction, std::nullopt, false);
 }
 
+void Execution::handle_conflict(Transaction& transaction, ShardId sender,
+                                const program::KeyRange& rows) {
+  Error error = make_conflict_error(transaction, sender, rows);
+  transaction.conflict_message = std::make_unique<std::string>(error.message);
+  const bool is_sensor = is_reading_key(transaction, rows.begin);
+  transaction.avoids_locks = is_sensor && !transaction.attempt.header.id.has_slot();
+  if (is_sensor || !Speculator::try_resume_speculation(transaction)) {
+    transaction.locks_all_reads = transaction.program != nullptr && transaction.program->can_write;
+  }
+  if (transaction.lock_plan && is_sensor) {
+    record_changed_sensor(transaction);
+  }
+  coordinator_.restart_transaction(transaction, std::move(error));
+}
+
 void Execution::handle_rejection(ShardId sender, const site::Rejection& rejection) {
   const AttemptId& id = rejection.attempt;
   speculator_.record_cells(sender, rejection.cells);
@@ -527,17 +548,9 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
   }
   context_.log.observe_timestamp(rejection.timestamp);
   switch (rejection.cause) {
-    case site::Cause::kConflict: {
-      Error error = make_conflict_error(*transaction, sender, rejection.rows);
-      transaction->conflict_message = std::make_unique<std::string>(error.message);
-      transaction->locks_all_reads =
-          transaction->program != nullptr && transaction->program->can_write;
-      if (transaction->lock_plan && is_reading_key(*transaction, rejection.rows.begin)) {
-        record_changed_sensor(*transaction);
-      }
-      coordinator_.restart_transaction(*transaction, std::move(error));
+    case site::Cause::kConflict:
+      handle_conflict(*transaction, sender, rejection.rows);
       break;
-    }
     case site::Cause::kNeedsExactRead:
       context_.node.metrics.increment(Counter::kExactFallbacks);
       coordinator_.restart_transaction(*transaction,
@@ -574,9 +587,8 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
     case site::Cause::kSnapshotBelowClient:
     case site::Cause::kSnapshotBelowFence:
     case site::Cause::kPredictionBlocked:
-      if (transaction->is_predicted) {
-        // This verdict is discarded, and the child starts again if it is triggered.
-        coordinator_.abort_transaction(*transaction, {Reason::kConflict});
+      if (transaction->is_predicted || rejection.cause == site::Cause::kPredictionBlocked) {
+        coordinator_.handle_blocked_attempt(*transaction);
       } else {
         coordinator_.restart_transaction(*transaction, {Reason::kConflict}, false);
       }

@@ -64,6 +64,8 @@ class Execution {
 
   // execution_timers.cpp
   void set_initial_control_point(Transaction& transaction);
+  /// Whether a new attempt would start before its control point.
+  [[nodiscard]] bool has_time_to_restart(const Transaction& transaction) const;
   /// Makes the attempt's requests follow a rise of Transaction::get_criticality().
   void raise_attempt(Transaction& transaction);
   void resend_to_shard(Transaction& transaction, ShardId shard) {
@@ -73,6 +75,7 @@ class Execution {
   MonotonicTime poll();
 
   [[nodiscard]] Transaction* find_attempt(const AttemptId& id) const;
+  Speculator& get_speculator() { return speculator_; }
 
  private:
   // execution.cpp. A function that returns false has suspended or ended the transaction.
@@ -98,6 +101,7 @@ class Execution {
   void predict_children(Transaction& check);
   void await_sample(Transaction& transaction, Error error, program::AwaitedReading reading);
   void release_locks(const Attempt& attempt);
+  void handle_conflict(Transaction& transaction, ShardId sender, const program::KeyRange& rows);
   /// With `awaits_rows`, the wait for them hides a slower confirmation.
   void protect_snapshot(Run& run, bool awaits_rows);
   void end_statement(Transaction& transaction);
@@ -153,7 +157,16 @@ class Execution {
   void conclude_attempt(Transaction& transaction);
 
   // execution_timers.cpp
+  /// From the initial control point to the attempt's deadline.
+  [[nodiscard]] Duration estimate_initial_lead(const Transaction& transaction) const;
   void set_control_point(Transaction& transaction, WallTime deadline, Duration lead);
+  /// Whether the attempt's requests to `shards` must neither preempt nor wait, if they are guesses.
+  [[nodiscard]] bool can_yield(const Transaction& transaction,
+                               const state::ShardList& shards) const;
+  /// An attempt with a predicted branch starts a round of requests to `awaited_shards`.
+  void watch_predicted_round(const Transaction& transaction,
+                             const state::ShardList& awaited_shards);
+  void check_predicted_round(const AttemptId& id, Duration interval);
   /// Takes effect at the end of the poll, by when most transactions need no timer of their own.
   void arm_timer(Transaction& transaction);
   [[nodiscard]] Duration estimate_max_round_time(const state::ShardList& awaited_shards) const;
@@ -193,6 +206,8 @@ class Execution {
   std::vector<Transaction*> unarmed_transactions_;
   sched::TimerQueue<Transaction*> timers_;
   sched::TimerQueue<AttemptId> overdue_timers_;
+  /// With the arguments of check_predicted_round().
+  sched::TimerQueue<std::pair<AttemptId, Duration>> prediction_timers_;
   /// The attempts that wait for the background thread, by negated criticality and deadline.
   std::set<std::tuple<int, WallTime, AttemptId>> background_queue_;
   /// Bit `i` is set while a background run has criticality `i`.

@@ -7,6 +7,7 @@
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
 #include "txn/outdated_block.h"
+#include "txn/round_trips.h"
 #include "txn/row_existence.h"
 
 namespace firmdb::txn {
@@ -81,32 +82,13 @@ Duration estimate_child_freshness(const site::NodeContext& node, const Transacti
   return node.now.wall + time < check.info.deadline ? time : Duration();
 }
 
-/// The longest present round trip to a participant.
-Duration find_max_round_trip(const site::LeaderContext& context, const program::WriteSet& writes) {
-  Duration round_trip{};
-  for (const program::WriteSet::Part& part : writes.parts) {
-    if (part.shard != context.get_shard()) {
-      round_trip = std::max(round_trip, context.router.get_round_trip(part.shard));
-    }
-  }
-  return round_trip;
-}
-
-/// Whether `child` lacks the time for its check's reads and then its votes, a retransmission of
-/// each, and batching.
-bool has_short_deadline(const Transaction& child, Duration vote_time, WallTime control_point) {
-  return control_point - child.info.event_time < 5 * vote_time;
-}
-
-/// Whether a predicted `child` must neither preempt nor wait. In the top class, a second attempt
-/// that would be late is worse than the less critical work that a wrong guess aborts.
-bool should_yield(const site::LeaderContext& context, const Transaction& child,
-                  const program::WriteSet& writes) {
-  return child.is_predicted &&
-         !(context.node.policy.is_top(child.attempt.header.criticality) &&
-           has_short_deadline(child,
-                              find_max_round_trip(context, writes) + context.log.get_latency(),
-                              child.control_point));
+/// Returns the shard that has all speculative guards of `writes`, if there is one. It checks them
+/// before it waits or preempts.
+std::optional<ShardId> find_verifying_shard(const program::WriteSet& writes) {
+  constexpr auto kHasGuard = &program::WriteSet::Part::has_speculative_guard;
+  return std::ranges::count_if(writes.parts, kHasGuard) == 1
+             ? std::optional(std::ranges::find_if(writes.parts, kHasGuard)->shard)
+             : std::nullopt;
 }
 
 /// Adds a planned commit to its rule's statistics, if `child` is a direct child of a rule's check.
@@ -118,7 +100,7 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
   site::RuleStatistics& statistics = context.node.rule_statistics[child.lineage.root_rule];
   const MonotonicTime now = context.node.now.monotonic;
   statistics.child_time.add_sample(needed_time + (2 * context.log.get_latency()), now);
-  if (has_short_deadline(child, vote_time, control_point)) {
+  if (child.has_short_deadline(vote_time, control_point)) {
     statistics.predictor.record_short_deadline(child.ticket.criticality, now);
   }
 }
@@ -139,8 +121,8 @@ Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transac
   // Above the lead of a new leader's timestamps, and below what a site accepts from a client.
   constexpr Duration kMaxTimestampLead = std::chrono::milliseconds(150);
   // Twice the time of its votes and a validation. Children need an unknown part of the rest.
-  const Duration needed_time =
-      4 * (find_max_round_trip(context, writes) + (2 * context.log.get_latency()));
+  const Duration needed_time = 4 * (find_max_round_trip(context, list_participants(writes)) +
+                                    (2 * context.log.get_latency()));
   const bool prefers_validation = !has_children && transaction.info.criticality < kMaxCriticality &&
                                   context.node.now.wall + needed_time < transaction.control_point;
   return prefers_validation ? Timestamp{} : context.log.get_physical_timestamp(kMaxTimestampLead);
@@ -273,6 +255,9 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       has_children ? list_remote_children(*run, context_.get_shard())
                    : std::vector<state::ExpectedFiring>();
   const bool is_blocked = transaction.parent_state != ParentState::kLogged;
+  const bool is_yielding =
+      (transaction.is_guessed_child() || transaction.has_unconfirmed_branch()) &&
+      can_yield(transaction, list_participants(writes_));
   context_.node.charge_writes(writes_.parts.size(), writes_.bytes.size());
   coordinator_.record_owner(transaction);
   transaction.stage = Stage::kDeciding;
@@ -289,12 +274,18 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .remote_children = remote_children,
        .needs_validation = run != nullptr && !run->reads.empty(),
        .has_children = has_children,
-       .is_predicted = should_yield(context_, transaction, writes_),
+       .is_predicted = is_yielding,
+       .verifying_shard = is_yielding && !transaction.is_guessed_child()
+                              ? find_verifying_shard(writes_)
+                              : std::nullopt,
        .fence_work = make_fence_work(context_, transaction, writes_, has_children),
        .locked_timestamp =
            run != nullptr && run->timestamp_locks ? hand_over_locks(transaction) : std::nullopt},
       witnesses, writes_);
   skipper_.watch_round(transaction);
+  if (attempt.has_predicted_branch && writes_.parts.size() > 1) {
+    watch_predicted_round(transaction, list_participants(writes_));
+  }
   if (has_children && !is_blocked) {
     watch_early_children(transaction, decider_.list_participants(attempt.header.id));
     coordinator_.start_early_children(transaction);
@@ -364,6 +355,9 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   // The queueing in a measured round trip has often ended, so the top class tries anyway.
   const Duration min_vote_time = is_top_class ? vote_time - round_trip + min_round_trip : vote_time;
   const bool is_infeasible = get_time() + min_vote_time > control_point;
+  if (is_infeasible && speculator_.try_rerun_exactly(transaction)) {
+    return false;
+  }
   if (is_infeasible || !writes_.parts.empty()) {
     context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);
   }
@@ -388,6 +382,10 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
 bool Execution::check_freshness(Transaction& transaction, const program::Effects& effects,
                                 Duration needed_time, WallTime data_deadline) {
   if (get_time() + needed_time > data_deadline) {
+    // The margins outlast the attempt, so only the right branch may set them.
+    if (speculator_.try_rerun_exactly(transaction)) {
+      return false;
+    }
     // The run took this much longer than its margin allowed for, and so may the next one.
     const Duration excess = get_time() + transaction.freshness_margin - data_deadline;
     if (excess > Duration()) {

@@ -2,6 +2,7 @@
 #include "txn/commit_timing.h"
 #include "txn/conflict_errors.h"
 #include "txn/coordinator.h"
+#include "txn/round_trips.h"
 
 namespace firmdb::txn {
 namespace {
@@ -37,7 +38,7 @@ bool has_granted_lock(const ReadSet& reads) {
 
 }  // namespace
 
-void Execution::set_initial_control_point(Transaction& transaction) {
+Duration Execution::estimate_initial_lead(const Transaction& transaction) const {
   CommitTiming timing = estimate_timing(decider_.get_delays().get_decider_delays({}));
   ShardDelays delays = decider_.get_delays().get_home_delays();
   if (transaction.is_declared_read_only()) {
@@ -50,9 +51,17 @@ void Execution::set_initial_control_point(Transaction& transaction) {
   const Duration lead = std::max(
       timing.control_lead,
       estimate_failover_lead(timing, delays, transaction.info.id.is_from_client()) - reserve);
-  set_control_point(
-      transaction, deadline,
-      lead + compute_fault_reserve(deadline - lead - transaction.info.event_time, delays));
+  return lead + compute_fault_reserve(deadline - lead - transaction.info.event_time, delays);
+}
+
+void Execution::set_initial_control_point(Transaction& transaction) {
+  set_control_point(transaction, transaction.info.deadline - transaction.get_contingency_reserve(),
+                    estimate_initial_lead(transaction));
+}
+
+bool Execution::has_time_to_restart(const Transaction& transaction) const {
+  return get_time() + estimate_initial_lead(transaction) <
+         transaction.info.deadline - transaction.get_contingency_reserve();
 }
 
 void Execution::set_control_point(Transaction& transaction, WallTime deadline, Duration lead) {
@@ -87,7 +96,15 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
     if (run.timestamp_locks) [[unlikely]] {
       send_lock_requests(transaction, only_shard);
     }
-    for (const ShardId shard : run.reads.list_pending_shards()) {
+    const state::ShardList shards = run.reads.list_pending_shards();
+    const bool is_yielding =
+        transaction.is_predicted ||
+        ((transaction.is_guessed_child() || transaction.has_unconfirmed_branch()) &&
+         can_yield(transaction, shards));
+    if (attempt.has_predicted_branch && !is_resend) {
+      watch_predicted_round(transaction, shards);
+    }
+    for (const ShardId shard : shards) {
       if (only_shard.value_or(shard) == shard) {
         site::Read request{header,
                            run.snapshot,
@@ -95,7 +112,7 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
                            run.reads.has_locks(),
                            transaction.catalog->source.version,
                            run.reads.has_optional_entry(),
-                           transaction.is_predicted};
+                           is_yielding};
         run.reads.fill_read(shard, request);
         request.lock_deadline = request.has_locks ? find_lock_deadline(transaction) : std::nullopt;
         request.client_timestamp = transaction.find_missed_client_timestamp();
@@ -141,14 +158,55 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
 }
 
 Duration Execution::estimate_max_round_time(const state::ShardList& awaited_shards) const {
-  Duration round_trip{};
-  for (const ShardId shard : awaited_shards) {
-    if (shard != context_.get_shard()) {
-      round_trip = std::max(round_trip, context_.router.get_round_trip(shard));
-    }
+  return (2 * (find_max_round_trip(context_, awaited_shards) + context_.log.get_latency())) +
+         context_.node.policy.batch_interval + kRoundMargin;
+}
+
+// In the top class, a second attempt that would be late is worse than the less critical work that a
+// wrong guess aborts.
+bool Execution::can_yield(const Transaction& transaction, const state::ShardList& shards) const {
+  return !(context_.node.policy.is_top(transaction.attempt.header.criticality) &&
+           transaction.has_short_deadline(
+               find_max_round_trip(context_, shards) + context_.log.get_latency(),
+               transaction.control_point));
+}
+
+void Execution::watch_predicted_round(const Transaction& transaction,
+                                      const state::ShardList& awaited_shards) {
+  Duration interval = estimate_max_round_time(awaited_shards);
+  if (transaction.stage == Stage::kReading) {
+    // Only a commit is refused for the distance of its sites. A read that takes longer than this
+    // leaves no time for its votes.
+    interval = std::min(interval, (transaction.control_point - get_time()) / 2);
   }
-  return (2 * (round_trip + context_.log.get_latency())) + context_.node.policy.batch_interval +
-         kRoundMargin;
+  if (find_max_round_trip(context_, awaited_shards) > Duration()) {
+    prediction_timers_.add_timer(context_.node.now.monotonic + interval,
+                                 {transaction.attempt.header.id, interval});
+  }
+}
+
+// The guards may be checked only after the answer of a site that the right branch does not need.
+void Execution::check_predicted_round(const AttemptId& id, Duration interval) {
+  Transaction* transaction = find_attempt(id);
+  if (transaction == nullptr || transaction->attempt.header.id != id ||
+      !coordinator_.can_abort(*transaction) || !has_time_to_restart(*transaction)) {
+    return;
+  }
+  state::ShardList shards;
+  if (transaction->stage == Stage::kReading) {
+    shards = transaction->attempt.run->reads.list_pending_shards();
+  } else if (transaction->stage == Stage::kDeciding) {
+    shards = decider_.list_missing_voters(id);
+  }
+  const bool is_stalled = std::ranges::any_of(shards, [&](ShardId shard) {
+    return shard != context_.get_shard() && (!context_.router.has_heard_recently(shard) ||
+                                             context_.router.get_round_trip(shard) > interval);
+  });
+  if (is_stalled) {
+    speculator_.try_rerun_exactly(*transaction);
+  } else {
+    watch_predicted_round(*transaction, shards);
+  }
 }
 
 std::optional<WallTime> Execution::find_lock_deadline(const Transaction& transaction) const {
@@ -243,6 +301,8 @@ MonotonicTime Execution::poll() {
   const MonotonicTime skip_check_at = skipper_.poll();
   overdue_timers_.run_due_timers(now.monotonic,
                                  [&](const AttemptId& id) { handle_overdue_attempt(id); });
+  prediction_timers_.run_due_timers(
+      now.monotonic, [&](const auto& timer) { check_predicted_round(timer.first, timer.second); });
   timers_.run_due_timers(now.monotonic, [&](Transaction* transaction) {
     if (transaction->timer_at <= now.monotonic) {
       handle_timer(*transaction);
@@ -262,7 +322,8 @@ MonotonicTime Execution::poll() {
     }
   }
   unarmed_transactions_.clear();
-  return std::min({timers_.get_next_time(), overdue_timers_.get_next_time(), skip_check_at});
+  return std::min({timers_.get_next_time(), overdue_timers_.get_next_time(),
+                   prediction_timers_.get_next_time(), skip_check_at});
 }
 
 }  // namespace firmdb::txn

@@ -2,6 +2,7 @@
 // snapshot at which it has locked the rows that it writes, and commits at that very timestamp:
 // docs/commit-protocol.md.
 #include "txn/coordinator.h"
+#include "txn/round_trips.h"
 
 namespace firmdb::txn {
 namespace {
@@ -18,21 +19,7 @@ Timestamp avoid_ties(Timestamp timestamp) {
 }
 
 Duration estimate_max_delay(const site::LeaderContext& context, const state::ShardList& shards) {
-  Duration round_trip{};
-  for (const ShardId shard : shards) {
-    if (shard != context.get_shard()) {
-      round_trip = std::max(round_trip, context.router.get_round_trip(shard));
-    }
-  }
-  return round_trip / 2;
-}
-
-state::ShardList list_participants(const program::WriteSet& writes) {
-  state::ShardList shards;
-  for (const program::WriteSet::Part& part : writes.parts) {
-    shards.push_back(part.shard);
-  }
-  return shards;
+  return find_max_round_trip(context, shards) / 2;
 }
 
 }  // namespace
@@ -44,7 +31,15 @@ bool Execution::check_lock_plan(Transaction& transaction) {
     if (plan->covers_writes(writes_)) {
       return true;
     }
+    if (speculator_.try_rerun_exactly(transaction)) {
+      return false;
+    }
+    const bool is_covered = plan->covers_writes(writes_, run.timestamp_locks->tables);
+    // If the lock of a table has omitted one of these rows, the next attempt waits for it.
     plan->add_attempt(writes_, run.reads);
+    if (is_covered) {
+      return true;
+    }
     plan->widen_to_tables(run.reads);
   } else {
     if (!run.reads.needs_sample_rate() ||
@@ -59,12 +54,18 @@ bool Execution::check_lock_plan(Transaction& transaction) {
         context_.node.now.monotonic - *run.started_at + delay;
     plan->set_expected_samples(static_cast<double>(run.reads.get_sample_rate()) / std::milli::den *
                                interval.count());
+    // Without the time for the locks and the votes, a validation at home can still succeed.
+    const bool takes_locks =
+        plan->needs_locks() && get_time() + (4 * delay) <= transaction.control_point;
+    speculator_.record_lock_need(transaction, takes_locks);
+    if (takes_locks && speculator_.try_rerun_exactly(transaction)) {
+      return false;
+    }
     if (!plan->needs_locks() && writes_.bytes.size() > kMaxPlannedWriteBytes) {
       return true;
     }
     plan->add_attempt(writes_, run.reads);
-    // Without the time for the locks and the votes, a validation at home can still succeed.
-    if (!plan->needs_locks() || get_time() + (4 * delay) > transaction.control_point) {
+    if (!takes_locks) {
       return true;
     }
   }
@@ -171,7 +172,7 @@ void Execution::handle_grant(ShardId sender, const site::TimestampLocked& grant)
   locks.pending_shards.erase(pending);
   locks.timestamp = std::max(locks.timestamp, grant.timestamp);
   for (const program::TableId table : grant.tables) {
-    transaction->lock_plan->add_table(sender, table);
+    locks.tables.emplace_back(sender, table);
   }
   if (!transaction->awaits_rows_or_locks()) {
     admission_.enqueue_transaction(*transaction);
@@ -207,7 +208,7 @@ std::optional<site::LockedTimestamp> Execution::hand_over_locks(Transaction& tra
   const Run& run = *transaction.attempt.run;
   const state::ShardList participants = list_participants(writes_);
   state::ShardList& shards = run.timestamp_locks->shards;
-  const WallTime deadline = transaction.attempt.header.deadline;
+  const WallTime deadline = run.reader_deadline;
   const auto unused = std::ranges::partition(
       shards, [&](ShardId shard) { return std::ranges::count(participants, shard) > 0; });
   for (const ShardId shard : unused) {

@@ -143,7 +143,7 @@ void Execution::validate_attempt(Transaction& transaction, bool are_guards_promi
   // The other sites have read at the timestamp, so their locks could only cause a deadlock.
   for (const ShardId shard : run.reads.list_locked_shards()) {
     if (std::ranges::count(run.validating_shards, shard, &ValidatingShard::shard) == 0) {
-      context_.send_completion(shard, site::Unlock{*run.reader, attempt.header.deadline});
+      context_.send_completion(shard, site::Unlock{*run.reader, run.reader_deadline});
     }
   }
   begin_validation(transaction);
@@ -277,6 +277,8 @@ void Execution::conclude_attempt(Transaction& transaction) {
     coordinator_.finish_statement(transaction);
   } else if (run.error) {
     transaction.serialized_at = attempt.timestamp;
+    // Only a run without speculation reports an error.
+    attempt.has_predicted_branch = false;
     coordinator_.abort_transaction(transaction, *run.error);
   } else {
     coordinator_.commit_reader(transaction);

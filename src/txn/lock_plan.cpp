@@ -68,8 +68,10 @@ void LockPlan::widen_to_tables(const ReadSet& reads) {
   }
 }
 
-void LockPlan::add_table(ShardId shard, program::TableId table) {
-  add_range(shard, program::make_table_range(table));
+bool LockPlan::covers_writes(const program::WriteSet& writes, const TableGrants& tables) const {
+  return std::ranges::all_of(list_unlocked_rows(writes), [&](const auto& row) {
+    return std::ranges::count(tables, std::pair(row.first, program::get_table_id(row.second))) > 0;
+  });
 }
 
 std::vector<std::pair<ShardId, ByteView>> LockPlan::list_unlocked_rows(

@@ -13,17 +13,17 @@ namespace firmdb::txn {
 
 class LockPlan {
  public:
+  using TableGrants = std::vector<std::pair<ShardId, program::TableId>>;
+
   /// Adds the rows of `writes`. A run on other readings may choose other rows, so it also adds the
   /// small reads of their tables.
   void add_attempt(const program::WriteSet& writes, const ReadSet& reads);
   /// An attempt has written rows that it had not locked. Later ones lock the written tables as a
   /// whole, where those are small, at each shard that it has used.
   void widen_to_tables(const ReadSet& reads);
-  /// `shard` has locked `table` as a whole.
-  void add_table(ShardId shard, program::TableId table);
-  [[nodiscard]] bool covers_writes(const program::WriteSet& writes) const {
-    return list_unlocked_rows(writes).empty();
-  }
+  /// Whether each row of `writes` is in the plan, or in one of `tables`.
+  [[nodiscard]] bool covers_writes(const program::WriteSet& writes,
+                                   const TableGrants& tables = {}) const;
 
   /// `expected_count` samples are expected between the attempt's reads and its commit timestamp.
   void set_expected_samples(double expected_count) { expected_sample_count_ = expected_count; }

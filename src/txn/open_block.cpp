@@ -76,7 +76,7 @@ Slot OpenBlock::add_slot(Transaction& owner, const AttemptPlan& plan,
     if (part.is_guard_only) [[unlikely]] {
       guard_only_slots += encode_bytes(state::ShardSlots{part.shard, mask});
     }
-    prepare.predicted_slots |= plan.is_predicted ? mask : 0;
+    prepare.predicted_slots |= plan.is_predicted && plan.verifying_shard != part.shard ? mask : 0;
     prepare.deadline = std::min(prepare.deadline, slot_header.deadline);
     if (plan.remote_children.empty()) {
       scratch.truncate(header_bytes);

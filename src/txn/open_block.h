@@ -32,7 +32,9 @@ struct AttemptPlan {
   /// It has read rows. An attempt whose guards are not all promised is validated anyway.
   bool needs_validation = false;
   bool has_children = false;
+  /// Its participants answer site::Cause::kPredictionBlocked, except for `verifying_shard`.
   bool is_predicted = false;
+  std::optional<ShardId> verifying_shard;
   std::optional<state::FenceWork> fence_work;
   /// If set, it gets a block of its own.
   std::optional<site::LockedTimestamp> locked_timestamp;

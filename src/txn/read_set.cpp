@@ -101,6 +101,19 @@ ReadSet::Entry& ReadSet::add_entry(const program::ReadRequest& request, std::uin
     }
     return {entry, false};
   }
+  if (request.range.is_point() &&
+      std::holds_alternative<program::UsedColumns>(request.sample_filter)) [[unlikely]] {
+    // An attempt that depends on the whole row locks all of it.
+    program::ReadRequest whole = request;
+    whole.sample_filter = {};
+    for (const bool is_for_update : {false, true}) {
+      whole.is_for_update = is_for_update;
+      if (find_entry(whole, static_cast<std::uint32_t>(hash_request(whole))) != nullptr) {
+        whole.is_for_update = request.is_for_update;
+        return find_or_add(whole, locks_all_reads);
+      }
+    }
+  }
   has_optional_entry_ |= request.is_optional;
   site::LockMode lock = site::LockMode::kNone;
   if (can_lock_ && (request.is_for_update || locks_all_reads)) {
@@ -327,7 +340,7 @@ std::optional<program::StoredRows> AttemptReadSource::read_rows(
   }
   if (is_new && entry->lock == site::LockMode::kExclusive) {
     // This run now lacks a row, so its result is void.
-    reads_.replace_snapshot_read(request);
+    reads_.replace_snapshot_read(entry->request);
   } else if (is_new) {
     read_local_rows(*entry);
   } else if (!request.range.is_point() || program::reads_history(request)) {

@@ -13,7 +13,12 @@ constexpr std::uint8_t kMaxMispredictions = 6;
 
 void Speculator::enable_speculation(const Transaction& transaction,
                                     program::ExecutionContext& execution) {
-  execution.use_speculation = transaction.misprediction_count < kMaxMispredictions;
+  const bool is_allowed = transaction.speculation == SpeculationMode::kYielding ||
+                          transaction.speculation == SpeculationMode::kConfirmed;
+  execution.use_speculation =
+      is_allowed && execution.use_intents && transaction.misprediction_count < kMaxMispredictions &&
+      !is_locking_program_[transaction.program->id % is_locking_program_.size()] &&
+      !(transaction.client && transaction.client->is_read_only);
   execution.predictions = &predictions_;
 }
 
@@ -32,6 +37,39 @@ void Speculator::restart_transaction(Transaction& transaction) {
   }
   coordinator_.restart_transaction(
       transaction, {Reason::kConflict, "a row changed on which a condition depends"}, false);
+}
+
+// The attempt has had no effect and recurs at most once, so it does not count.
+bool Speculator::try_rerun_exactly(Transaction& transaction) {
+  if (!std::exchange(transaction.attempt.has_predicted_branch, false)) [[likely]] {
+    return false;
+  }
+  transaction.speculation = transaction.speculation == SpeculationMode::kYielding
+                                ? SpeculationMode::kSuspended
+                                : SpeculationMode::kDisabled;
+  --transaction.timeline.attempt_count;
+  context_.node.metrics.increment(site::Counter::kExactFallbacks);
+  coordinator_.restart_transaction(transaction, {Reason::kConflict}, false);
+  return true;
+}
+
+// If each attempt that yields on a busy row locked it, the next ones would yield to those locks.
+bool Speculator::try_resume_speculation(Transaction& transaction) {
+  if (transaction.speculation != SpeculationMode::kSuspended ||
+      !transaction.attempt.header.id.has_slot() ||
+      (transaction.lock_plan && transaction.lock_plan->is_enabled())) {
+    return false;
+  }
+  transaction.speculation = SpeculationMode::kConfirmed;
+  return true;
+}
+
+void Speculator::record_lock_need(const Transaction& transaction, bool needs_timestamp_locks) {
+  // A statement has no id.
+  if (const std::size_t id = transaction.program->id;
+      id != 0 && (transaction.attempt.has_predicted_branch || !needs_timestamp_locks)) {
+    is_locking_program_[id % is_locking_program_.size()] = needs_timestamp_locks;
+  }
 }
 
 }  // namespace firmdb::txn

@@ -2,6 +2,8 @@
 // values from which they predict: journal/speculative-guards.md.
 #pragma once
 
+#include <bitset>
+
 #include "program/cell_predictions.h"
 #include "txn/transaction.h"
 
@@ -20,11 +22,21 @@ class Speculator {
   void record_cells(ShardId sender, std::span<const program::CellValue> cells);
   /// A speculative guard of the attempt has failed.
   void restart_transaction(Transaction& transaction);
+  /// Restarts an attempt that has a predicted branch without speculation. Returns false, without
+  /// any effect, for any other.
+  bool try_rerun_exactly(Transaction& transaction);
+  /// Call it after a conflict on a durable row. Returns true if the next attempt speculates again,
+  /// and so needs no locks.
+  static bool try_resume_speculation(Transaction& transaction);
+  /// The first attempt of such a program only finds the rows to lock, which it must not guess.
+  void record_lock_need(const Transaction& transaction, bool needs_timestamp_locks);
 
  private:
   site::LeaderContext& context_;
   Coordinator& coordinator_;
   program::CellPredictions predictions_;
+  /// By Program::id, with collisions: see record_lock_need().
+  std::bitset<1024> is_locking_program_;
 };
 
 }  // namespace firmdb::txn

@@ -44,6 +44,17 @@ enum class ParentState : std::uint8_t {
   kCommitAppended,
 };
 
+/// How a transaction's attempts speculate. It only advances.
+enum class SpeculationMode : std::uint8_t {
+  /// An attempt with a predicted branch neither waits nor preempts.
+  kYielding,
+  /// It has yielded or failed, so the next attempt reads the rows of its conditions.
+  kSuspended,
+  /// Those reads have confirmed the predictions, but their rows change too often for a validation.
+  kConfirmed,
+  kDisabled,
+};
+
 struct ValidatingShard {
   ShardId shard{};
   bool is_reply_pending = false;
@@ -92,6 +103,8 @@ struct TimestampLocks {
   state::ShardList shards;
   /// Those of `shards` whose grant is awaited.
   state::ShardList pending_shards;
+  /// The tables that a shard has locked, apart from the rows that others use.
+  LockPlan::TableGrants tables;
   /// The highest of the grants.
   Timestamp timestamp{};
   /// Transaction::episode at the request, which has its fences.
@@ -104,6 +117,9 @@ struct TimestampLocks {
 struct Run {
   /// Set for an interpreted attempt.
   std::optional<AttemptId> reader;
+  /// The latest deadline in any request of `reader`. A commit or a clock step shortens the
+  /// header's.
+  WallTime reader_deadline;
   Timestamp snapshot{};
   /// The site had adopted a later catalog than the transaction's when `snapshot` was chosen.
   bool has_outdated_catalog = false;
@@ -171,6 +187,8 @@ struct Attempt {
   /// Its `id` is the slot while the Decider has the attempt, and otherwise the reader's, if any.
   state::AttemptHeader header;
   bool has_started = false;
+  /// Its reads or writes follow from program::Effects::has_predicted_branch.
+  bool has_predicted_branch = false;
   /// The largest read timestamp so far, and in validation the commit timestamp.
   Timestamp timestamp{};
   std::unique_ptr<Run> run;
@@ -245,6 +263,8 @@ struct Transaction {
   bool needs_timer = false;
   /// Its parent has not triggered it yet.
   bool is_predicted = false;
+  /// It has started early, for a parent's attempt that has a predicted branch.
+  bool has_speculative_parent = false;
   TransactionInfo info;
   Ticket ticket;
   state::Lineage lineage;
@@ -267,7 +287,11 @@ struct Transaction {
   // What earlier attempts showed to be necessary.
   bool needs_exact_reads = false;
   std::uint8_t misprediction_count = 0;
+  SpeculationMode speculation = SpeculationMode::kYielding;
   bool locks_all_reads = false;
+  /// An attempt without writes has failed on a sensor, because its locking reads were later than
+  /// its snapshot. It overrides `locks_all_reads`.
+  bool avoids_locks = false;
   bool skips_recent_expiries = false;
   /// Set once an attempt has read sensors and has written.
   std::unique_ptr<LockPlan> lock_plan;
@@ -288,6 +312,18 @@ struct Transaction {
   Timestamp serialized_at{};
   Attempt attempt;
 
+  /// Whether it lacks the time for a round of reads and then its votes, a retransmission of each,
+  /// and batching.
+  [[nodiscard]] bool has_short_deadline(Duration vote_time, WallTime planned_control_point) const {
+    return planned_control_point - info.event_time < 5 * vote_time;
+  }
+  /// It runs ahead of a parent that may trigger other children.
+  [[nodiscard]] bool is_guessed_child() const {
+    return is_predicted || (has_speculative_parent && parent_state == ParentState::kUndecided);
+  }
+  [[nodiscard]] bool has_unconfirmed_branch() const {
+    return attempt.has_predicted_branch && speculation == SpeculationMode::kYielding;
+  }
   /// Overload is shed at such a transaction, where one refusal saves the most work.
   [[nodiscard]] bool is_new_root() const { return info.depth == 0 && timeline.attempt_count == 0; }
   /// The criticality at which it is admitted and scheduled.

@@ -150,7 +150,7 @@ TEST(UsedColumnsTest, StatementUsesOnlyWhatItsResultDependsOn) {
            {"UPDATE t SET s = 'v' WHERE s <> 'v'", "s lock"},
            {"DELETE FROM t WHERE c <= 2", "c lock"},
            {"SELECT c FROM t FOR UPDATE", "* lock"},
-           {"UPDATE t SET d = d * d WHERE site = 0 AND id = 0", "* lock"}}) {
+           {"UPDATE t SET d = d * d WHERE site = 0 AND id = 0", "d lock"}}) {
     EXPECT_EQ(describe_first_read(database, statement), expected) << statement;
   }
   ASSERT_EQ(database
