@@ -69,3 +69,10 @@ repeat abort an equally critical one of another rule, or one of its own rule tha
 It is refused with `deadline_missed` after the 60% instead. So a rule that repeats faster than its action
 commits loses some firings, and the others take effect in order. A sensor has at most 256 open firings;
 beyond that, the least critical waiting one is refused with `overload`. A firing with another home reports either refusal as `superseded`.
+
+## Repeats that matter
+
+The rules above took a repeat for a firing that says nothing new, and a first firing for one that contradicts everything before it. Neither holds: a check's trip is a repeat, and noise produces first firings.
+`tests/engine/rule_pair_test.cpp` enumerates six trips, nine other rules and a failover, and 61 of those 108 cases failed. docs/rules.md has the present table, and these entries have the reasons:
+[a noisy alarm](bugs/rules_noisy_alarm_supersedes_trip.md), [a copying rule](bugs/rules_repeating_rule_starves_trip_check.md), [an unreachable reclosure](bugs/rules_old_reset_overwrites_checked_trip.md) and
+[a rule's own queue](bugs/rules_interval_rule_supersedes_itself.md).

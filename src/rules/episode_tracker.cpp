@@ -87,6 +87,21 @@ bool has_unreported_failure(const state::EpisodeProgress& progress) {
          });
 }
 
+bool has_failed_with(const state::EpisodeProgress& progress, Reason reason) {
+  const auto has_reason = [&](const state::MemberResults& results) {
+    return results.failure && results.failure->reason == reason;
+  };
+  return has_reason(progress.root) ||
+         std::ranges::any_of(progress.keys, has_reason, &state::KeyProgress::results);
+}
+
+/// Whether the latest firing may have been superseded. Only until_committed keeps the reason.
+bool was_superseded(const Rule& rule, const state::EpisodeProgress& progress) {
+  return rule.repeat == RepeatPolicy::kUntilCommitted
+             ? has_failed_with(progress, Reason::kSuperseded)
+             : progress.root.has_due_mark();
+}
+
 /// Whether only probes end the episodes of `rule`.
 bool depends_on_probes(const Rule& rule) {
   return rule.event == program::RuleEvent::kReading &&
@@ -175,8 +190,9 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   order_.on_episode_ended(key, rule);
   reporter_.on_episode_ended(key, rule);
   idle_keys_.on_episode_ended(key, rule);
-  if (!deferred_probes_.empty()) [[unlikely]] {
+  if (!deferred_probes_.empty() || !aged_retries_.empty()) [[unlikely]] {
     deferred_probes_.erase(EpisodeId(key, rule));
+    aged_retries_.erase(EpisodeId(key, rule));
   }
 }
 
@@ -378,6 +394,7 @@ bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
     }
     if (awaits_reset(episode, event)) {
       is_any_open = true;
+      order_.on_condition_unmatched(event.key, episode.rule);
     } else {
       ended_rules.push_back(episode.rule);
     }
@@ -619,6 +636,14 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
       limiter_.try_skip_keys(rule, get_cells(rule))) {
     return;
   }
+  SensorFiring root{.is_repeat = is_repeat,
+                    .replaces_first_firing = is_repeat && rule.repeat == RepeatPolicy::kOnce,
+                    .has_condition = rule.depends_on_sample};
+  if (is_repeat) {
+    const state::EpisodeProgress& progress = view_.find_episode(event.key, rule.id)->progress;
+    root.is_due = rule.repeat != RepeatPolicy::kInterval || !progress.may_have_written();
+    root.replaces_superseded_firing = root.is_due && was_superseded(rule, progress);
+  }
   const site::LogWriter::AtomicGroup group(context_.log);
   view_.append_record(
       {event.key, rule.id, event.time,
@@ -626,8 +651,6 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   const state::Episode* episode = rule.repeat == RepeatPolicy::kUntilCommitted
                                       ? view_.find_episode(event.key, rule.id)
                                       : nullptr;
-  SensorFiring root{.is_repeat = is_repeat,
-                    .replaces_first_firing = is_repeat && rule.repeat == RepeatPolicy::kOnce};
   std::optional<Error> error = make_root(rule, event, episode, RootKind::kFiring, root);
   state::Firing& firing = root.firing;
   if (episode != nullptr) {
@@ -771,8 +794,27 @@ void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView ke
   if (!compiled->depends_on_sample && compiled->event == program::RuleEvent::kReading &&
       progress.has_only_omitted_failures() && !order_.has_family(key, rule)) {
     end_episode(key, rule);
+  } else if (has_failed_with(progress, Reason::kDeadlineMissed)) {
+    retry_missed_deadline(catalog, key, rule, last_fired_at);
+    return;
   }
   check_newest_sample(catalog, key, rule, last_fired_at);
+}
+
+// A stored sample has used up a part of its deadline. If each retry took one, each could miss its
+// deadline while the fresh samples are skipped. So every other retry waits for the next sample.
+void EpisodeTracker::retry_missed_deadline(const program::Catalog& catalog, ByteView key,
+                                           program::RuleId rule, WallTime last_fired_at) {
+  const EpisodeId id(key, rule);
+  if (const auto aged = aged_retries_.find(id);
+      aged != aged_retries_.end() && aged->second == last_fired_at) {
+    return;
+  }
+  check_newest_sample(catalog, key, rule, last_fired_at);
+  if (const state::Episode* episode = view_.find_episode(key, rule);
+      episode != nullptr && episode->last_fired_at != last_fired_at) {
+    aged_retries_[id] = episode->last_fired_at;
+  }
 }
 
 // The previous leader may have failed between a firing's outcome and the next check.

@@ -129,6 +129,9 @@ class EpisodeTracker {
                            WallTime checked_at);
   /// For an episode that one of its members has changed, or that this term has inherited.
   void review_episode(const program::Catalog& catalog, ByteView key, program::RuleId rule);
+  /// As check_newest_sample(), after a firing that has missed its deadline.
+  void retry_missed_deadline(const program::Catalog& catalog, ByteView key, program::RuleId rule,
+                             WallTime last_fired_at);
   void apply_probe(const program::Catalog& catalog, ProbedSample sample);
   /// Whether a firing of `episode` or a descendant has neither an outcome nor an unknown one.
   [[nodiscard]] bool is_running(ByteView key, const state::Episode& episode) const;
@@ -158,6 +161,8 @@ class EpisodeTracker {
   IdleKeys idle_keys_;
   /// See ProbeAction::kDefer. Their episodes do not fire meanwhile.
   absl::flat_hash_map<EpisodeId, ProbedSample> deferred_probes_;
+  /// For each episode: the latest sample that has fired late, after a missed deadline.
+  absl::flat_hash_map<EpisodeId, WallTime> aged_retries_;
   /// The row of the present event.
   std::vector<program::Datum> cells_;
   std::vector<InputRow> input_rows_;

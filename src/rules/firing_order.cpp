@@ -9,26 +9,30 @@ namespace firmdb::rules {
 namespace {
 
 /// Percentages of the time that a firing has left when it starts to wait.
+constexpr int kProbePercent = 10;
 constexpr int kSupersedePercent = 33;
 constexpr int kTimeoutPercent = 60;
+/// Bounds the delay of a trip by a replacement that hangs.
+constexpr Duration kMaxProtectionTime = std::chrono::seconds(1);
 constexpr std::ptrdiff_t kMaxFamiliesPerSensor = 256;
 /// Bounds the time of a poll. The remaining sensors wait for the next one.
 constexpr std::size_t kMaxFamiliesPerPoll = 2048;
 
 /// Returns the demand with which `root` aborts an earlier family, or nullopt if it may abort none
 /// of it. `is_own_predecessor`: that family is of the same rule, and started before `root` waited.
+/// `may_write`: `root` is a repeat whose write the family could overwrite.
 ///
 /// While its condition holds, no later sample contradicts a family. Without this, a rule that fires
 /// on every sample would abort each slower firing, including its own.
 std::optional<state::Demand> make_root_demand(const SensorFiring& root, bool is_episode_open,
-                                              bool is_own_predecessor) {
+                                              bool is_own_predecessor, bool may_write) {
   state::Demand demand{.is_superseded = true};
   // A repeat says nothing new about the sensor.
   if (!is_episode_open && (!root.is_repeat || (root.replaces_first_firing && is_own_predecessor))) {
     return demand;
   }
   demand.max_superseded_criticality = root.criticality;
-  if (root.is_repeat && !is_own_predecessor) {
+  if (root.is_repeat && !is_own_predecessor && !may_write) {
     if (root.criticality == 0) {
       return std::nullopt;
     }
@@ -40,8 +44,13 @@ std::optional<state::Demand> make_root_demand(const SensorFiring& root, bool is_
 }  // namespace
 
 FiringOrder::FiringOrder(site::LeaderContext& context, txn::Coordinator& coordinator,
-                         HandoffService& handoffs, participant::FenceEnforcer& fences)
-    : context_(context), coordinator_(coordinator), handoffs_(handoffs), fences_(fences) {
+                         HandoffService& handoffs, participant::FenceEnforcer& fences,
+                         txn::FiringFactory& firings)
+    : context_(context),
+      coordinator_(coordinator),
+      handoffs_(handoffs),
+      fences_(fences),
+      firings_(firings) {
   inherit_firings();
 }
 
@@ -102,12 +111,14 @@ void FiringOrder::inherit_firings() {
                       info.criticality,
                       family.is_episode_open && episode->started_at != event_time,
                       true};
+    root.is_due = root.is_repeat && (link.is_counted() || !episode->progress.may_have_written());
     const bool is_unordered = context_.state.unordered_firings.contains(firing->id);
     if (is_unordered) {
       // The demands of the former leader are lost.
       const std::span earlier = std::span<Family>(families).first(families.size() - 1);
       std::ranges::for_each(earlier, [&](Family& other) { refresh_family(other); });
       family.waiter = std::make_unique<Waiter>(Waiter{root, context_.node.now.monotonic});
+      family.waiter->effect = root.is_due ? Effect::kWrite : Effect::kNotProbed;
       supersede_families(earlier, family);
       family.waiter = nullptr;
       mark_unordered(earlier, family);
@@ -156,7 +167,7 @@ std::vector<state::Fence> FiringOrder::list_overdue_fences(const Family& family,
         // A retry under until_committed does not replace the overdue children of its episode.
         return has_same_rule && member.is_episode_open && link.rule != 0
                    ? std::nullopt
-                   : make_root_demand(root, member.is_episode_open, has_same_rule);
+                   : make_root_demand(root, member.is_episode_open, has_same_rule, root.is_due);
       });
 }
 
@@ -167,6 +178,10 @@ void FiringOrder::submit_firing(SensorFiring root, std::optional<Error> error) {
                       .link_time = firing.episode->started_at,
                       .event_time = root.event_time,
                       .is_shadow = firing.lineage.is_shadow(),
+                      .is_confirmed = root.has_condition && (!root.is_repeat || root.is_due),
+                      .protected_until = root.replaces_superseded_firing
+                                             ? context_.node.now.monotonic + kMaxProtectionTime
+                                             : MonotonicTime(),
                       .root_criticality = root.criticality,
                       .members = {firing.id}});
   queue_root(families, std::move(root), std::move(error));
@@ -178,6 +193,9 @@ void FiringOrder::queue_root(Families& families, SensorFiring root, std::optiona
   // A firing that is past its deadline can have no effect.
   if (std::ranges::none_of(families, is_earlier) || root.deadline <= context_.node.now.wall) {
     if (error) {
+      if (root.firing.contingency) {
+        attach_fences(family, root);
+      }
       coordinator_.end_firing(root.firing, Status::kAborted, std::move(*error));
     } else {
       start_root(family, std::move(root));
@@ -187,6 +205,9 @@ void FiringOrder::queue_root(Families& families, SensorFiring root, std::optiona
   context_.node.metrics.increment(site::Counter::kOrderWaits);
   mark_changed(root.firing.episode->key);
   family.waiter = std::make_unique<Waiter>(Waiter{std::move(root), context_.node.now.monotonic});
+  family.waiter->follows_own_rule = std::ranges::any_of(families, [&](const Family& other) {
+    return other.rule == family.rule && is_earlier(other);
+  });
   set_timeouts(*family.waiter);
   if (error) {
     end_waiter(family, Status::kAborted, std::move(*error));
@@ -209,10 +230,16 @@ void FiringOrder::queue_root(Families& families, SensorFiring root, std::optiona
 }
 
 void FiringOrder::shed_waiter(Families& families, bool is_shadow) {
+  absl::flat_hash_map<program::RuleId, int> waiter_counts;
+  for (const Family& other : families) {
+    waiter_counts[other.rule] += other.waiter ? 1 : 0;
+  }
+  const auto get_rank = [&](const Family& family) {
+    return std::pair(family.root_criticality, -waiter_counts.at(family.rule));
+  };
   Family* victim = &families.back();
   for (Family& other : families | std::views::reverse) {
-    if (other.waiter && other.is_shadow == is_shadow &&
-        other.root_criticality < victim->root_criticality) {
+    if (other.waiter && other.is_shadow == is_shadow && get_rank(other) < get_rank(*victim)) {
       victim = &other;
     }
   }
@@ -238,18 +265,25 @@ void FiringOrder::set_timeouts(Waiter& waiter) {
   }
   waiter.supersede_at = now.monotonic + (time_left * kSupersedePercent / 100);
   waiter.timeout_at = now.monotonic + (time_left * kTimeoutPercent / 100);
+  waiter.probe_at = now.monotonic + (time_left * kProbePercent / 100);
+  if (waiter.root.is_due) {
+    timers_.add_timer(waiter.probe_at, firing.episode->key);
+  }
   timers_.add_timer(waiter.supersede_at, firing.episode->key);
   timers_.add_timer(waiter.timeout_at, firing.episode->key);
 }
 
-void FiringOrder::start_root(Family& family, SensorFiring root) {
-  family.started_at = context_.node.now.monotonic;
-  state::EpisodeLink& link = *root.firing.episode;
+void FiringOrder::attach_fences(Family& family, SensorFiring& root) {
   if (!family.is_shadow) {
     state::merge_fences(family.demand.fences, list_overdue_fences(family, root));
     fences_.raise_fences(family.demand.fences);
-    link.extension.fences = family.demand.fences;
+    root.firing.episode->extension.fences = family.demand.fences;
   }
+}
+
+void FiringOrder::start_root(Family& family, SensorFiring root) {
+  family.started_at = context_.node.now.monotonic;
+  attach_fences(family, root);
   if (get_home_shard(root.firing.id) != context_.get_shard()) {
     // Otherwise on_firing_logged() hands it over.
     if (const state::Firing* logged = context_.state.firings.find(root.firing.id)) {
@@ -363,6 +397,15 @@ void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
   }
 }
 
+void FiringOrder::on_condition_unmatched(ByteView key, program::RuleId rule) {
+  if (const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
+      sensor != sensors_.end()) {
+    for (Family& family : sensor->second) {
+      family.is_confirmed = family.is_confirmed && family.rule != rule;
+    }
+  }
+}
+
 void FiringOrder::on_firing_logged(const state::Firing& firing) {
   Family& family = *find_family(sensors_.at(firing.episode->key), firing);
   if (std::ranges::count(family.members, firing.id) == 0) {
@@ -420,22 +463,121 @@ bool FiringOrder::is_unreachable(const Family& family) const {
 std::optional<state::Demand> FiringOrder::make_supersession(const Family& family,
                                                             const Family& later) {
   const Waiter& waiter = *later.waiter;
+  const bool is_other_rule = family.rule != later.rule;
+  if (waiter.effect == Effect::kNone && is_other_rule && family.is_episode_open) {
+    return std::nullopt;
+  }
+  // Invariant: nothing that a write may contradict is overtaken without a fence, unless it is more
+  // critical.
+  const bool may_write =
+      waiter.effect == Effect::kWrite || waiter.root.replaces_first_firing ||
+      (waiter.root.is_due && waiter.effect != Effect::kNone && family.is_unreachable);
   return make_root_demand(waiter.root, family.is_episode_open,
-                          family.rule == later.rule && family.started_at <= waiter.queued_at);
+                          !is_other_rule && family.started_at <= waiter.queued_at,
+                          is_other_rule && may_write);
 }
 
-bool FiringOrder::is_protected(const Family& family, const Family& later) {
+bool FiringOrder::is_compatible(const Family& family, const Family& later) {
+  const SensorFiring& root = later.waiter->root;
+  if (family.rule == later.rule || !family.is_confirmed || !family.is_episode_open ||
+      family.demand.is_superseded || family.criticality > root.criticality) {
+    return false;
+  }
+  const bool is_equal = family.criticality == root.criticality;
+  // A fence costs an unreachable one little, but a repeat that is no more critical raises none.
+  return family.is_unreachable ? root.is_due && is_equal
+                               : !root.is_repeat || root.is_due || !is_equal;
+}
+
+bool FiringOrder::depends_on_effect(const Family& family, const Family& later) {
+  const Criticality criticality = later.waiter->root.criticality;
+  return family.precedes(later) && family.rule != later.rule &&
+         !family.demand.supersedes(family.criticality) && !is_compatible(family, later) &&
+         (family.criticality == criticality ||
+          (family.criticality < criticality && family.is_episode_open));
+}
+
+bool FiringOrder::is_protected(const Family& family, const Family& later) const {
   const Criticality criticality = family.criticality;
+  if (family.demand.supersedes(criticality)) {
+    return false;
+  }
+  // Invariant: no equally critical rule, not even its own, aborts every attempt of a rule.
+  const MonotonicTime now = context_.node.now.monotonic;
+  if (!family.is_unreachable && criticality >= later.waiter->root.criticality &&
+      (family.rule == later.rule ? now < family.self_protected_until
+                                 : now < family.protected_until && family.is_episode_open)) {
+    return true;
+  }
   const std::optional<state::Demand> demand = make_supersession(family, later);
-  return !family.demand.supersedes(criticality) && !(demand && demand->supersedes(criticality));
+  return !(demand && demand->supersedes(criticality));
 }
 
 void FiringOrder::supersede_families(std::span<Family> earlier, const Family& family) {
   for (Family& other : earlier) {
-    if (other.precedes(family) && !is_protected(other, family)) {
+    if (other.precedes(family) && !is_compatible(other, family) && !is_protected(other, family)) {
       impose_demand(other, make_supersession(other, family).value_or(state::Demand()));
     }
   }
+}
+
+void FiringOrder::start_probe(Family& family) {
+  family.waiter->effect = Effect::kProbing;
+  state::Firing probe = family.waiter->root.firing;
+  auto description = *decode_bytes<state::Description>(probe.description);
+  probe.id = description.info.id = firings_.allocate_id(get_home_shard(probe.id));
+  probe.description = encode_bytes(description);
+  probe.contingency.reset();
+  prober_.start_probe({probe.episode->key, family.rule, family.link_time, family.event_time},
+                      probe);
+}
+
+void FiringOrder::apply_probe(const ProbedSample& sample) {
+  const auto sensor = sensors_.find(sample.key);
+  for (Family& family :
+       sensor != sensors_.end() ? std::span<Family>(sensor->second) : std::span<Family>()) {
+    if (!family.waiter || family.rule != sample.rule || family.event_time != sample.sampled_at) {
+      continue;
+    }
+    const bool needs_contingency =
+        family.waiter->root.firing.contingency &&
+        std::ranges::any_of(sample.failures, [](const ProbeFailure& failure) {
+          return failure.key.empty() && failure.reason != Reason::kHeldOff;
+        });
+    Effect& effect = family.waiter->effect;
+    effect = sample.failures.empty() ? Effect::kNone : Effect::kUnknown;
+    effect = sample.has_write || needs_contingency ? Effect::kWrite : effect;
+    mark_changed(sample.key);
+  }
+}
+
+bool FiringOrder::advance_probe(std::span<const Family> earlier, Family& family, bool can_wait) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const Waiter& waiter = *family.waiter;
+  if (!waiter.root.is_due || waiter.root.replaces_first_firing ||
+      std::ranges::none_of(earlier,
+                           [&](const Family& other) { return depends_on_effect(other, family); })) {
+    return true;
+  }
+  if (waiter.effect == Effect::kNotProbed && (!can_wait || now >= waiter.probe_at)) {
+    start_probe(family);
+  }
+  if (waiter.effect != Effect::kNone) {
+    return waiter.effect != Effect::kProbing || can_wait || now >= waiter.timeout_at;
+  }
+  // It may have an effect after the earlier ones, but it delays its rule's next sample.
+  const bool yields = std::ranges::any_of(earlier, [&](const Family& other) {
+    return other.precedes(family) && other.criticality >= waiter.root.criticality;
+  });
+  if (!can_wait || now >= (yields ? waiter.timeout_at : waiter.supersede_at)) {
+    while (family.waiter) {
+      end_waiter(
+          family, Status::kAborted,
+          {Reason::kNotNeeded,
+           "it would write nothing, and an earlier firing of its sensor has no outcome yet"});
+    }
+  }
+  return false;
 }
 
 void FiringOrder::mark_unordered(std::span<const Family> earlier, Family& family) const {
@@ -469,12 +611,14 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
   }
   const MonotonicTime now = context_.node.now.monotonic;
   const bool can_wait = has_predecessor([&](const Family& other) { return !other.is_unreachable; });
-  if (can_wait && now < family.waiter->supersede_at) {
+  if (!advance_probe(earlier, family, can_wait) ||
+      (can_wait && now < family.waiter->supersede_at)) {
     return;
   }
   const bool is_timed_out = !can_wait || now >= family.waiter->timeout_at;
   if (has_predecessor([&](const Family& other) {
-        return !other.is_unreachable && is_protected(other, family);
+        return !other.is_unreachable && !is_compatible(other, family) &&
+               is_protected(other, family);
       })) {
     if (is_timed_out) {
       end_waiter(family, Status::kRefused,
@@ -483,7 +627,9 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
     return;
   }
   supersede_families(earlier, family);
-  if (is_timed_out) {
+  if (is_timed_out || !has_predecessor([&](const Family& other) {
+        return !other.is_unreachable && !is_compatible(other, family);
+      })) {
     context_.node.metrics.increment(site::Counter::kUnorderedFirings);
     context_.log.append_record(state::UnorderedRecord{family.waiter->root.firing.id});
     mark_unordered(earlier, family);
@@ -503,10 +649,40 @@ void FiringOrder::refresh_family(Family& family) const {
   family.is_unreachable = is_unreachable(family);
 }
 
+// Otherwise each firing of a rule that is slower than its samples would start too late, or be
+// aborted by the next one.
+void FiringOrder::select_newest_waiter(std::span<Family> families) {
+  const MonotonicTime now = context_.node.now.monotonic;
+  const Family& oldest = families.front();
+  const auto is_candidate = [&](const Family& family) {
+    return family.waiter && family.rule == oldest.rule && family.is_shadow == oldest.is_shadow;
+  };
+  Family* selected = &families.front();
+  for (Family& family : families) {
+    if (is_candidate(family) && family.root_criticality >= selected->root_criticality &&
+        now < family.waiter->supersede_at) {
+      selected = &family;
+    }
+  }
+  selected->self_protected_until = now + kMaxProtectionTime;
+  for (Family& family : std::span(families.data(), selected)) {
+    if (is_candidate(family) && family.root_criticality <= selected->root_criticality) {
+      impose_demand(family, {.is_superseded = true});
+    }
+  }
+}
+
 void FiringOrder::advance_sensor(std::span<Family> families) {
   std::size_t refreshed_count = 0;
   for (std::size_t index = 0; index < families.size(); ++index) {
     Family& family = families[index];
+    if (family.waiter && family.waiter->follows_own_rule &&
+        context_.node.now.monotonic >= family.waiter->supersede_at &&
+        family.self_protected_until == MonotonicTime() &&
+        std::ranges::none_of(families.first(index),
+                             [&](const Family& other) { return other.precedes(family); })) {
+      select_newest_waiter(families.subspan(index));
+    }
     if (family.waiter) {
       while (refreshed_count < index) {
         refresh_family(families[refreshed_count++]);
@@ -519,6 +695,9 @@ void FiringOrder::advance_sensor(std::span<Family> families) {
 }
 
 void FiringOrder::poll() {
+  for (const ProbedSample& sample : prober_.poll()) {
+    apply_probe(sample);
+  }
   timers_.run_due_timers(context_.node.now.monotonic,
                          [&](const program::Key& key) { mark_changed(key); });
   for (std::size_t family_count = 0;

@@ -7,6 +7,7 @@
 #include <deque>
 #include <span>
 
+#include "rules/episode_prober.h"
 #include "rules/handoff_service.h"
 #include "rules/overdue_families.h"
 
@@ -24,13 +25,19 @@ struct SensorFiring {
   bool is_admitted = false;
   /// The repeat of a `once` rule. It supersedes that rule's ended episodes as a first firing does.
   bool replaces_first_firing = false;
+  /// A repeat whose episode is not satisfied. If it would write, it is as new as a first firing.
+  bool is_due = false;
+  /// Its rule has a condition on the sample's values.
+  bool has_condition = false;
+  /// Its rule's previous firing was superseded.
+  bool replaces_superseded_firing = false;
 };
 
 class FiringOrder {
  public:
   /// Takes over the firings of earlier terms for which Firing::is_sensor_root() holds.
   FiringOrder(site::LeaderContext& context, txn::Coordinator& coordinator, HandoffService& handoffs,
-              participant::FenceEnforcer& fences);
+              participant::FenceEnforcer& fences, txn::FiringFactory& firings);
 
   /// Starts a firing whose record is appended, or holds it. With `error`, it is recorded as
   /// aborted, and only its contingency runs.
@@ -51,6 +58,8 @@ class FiringOrder {
     return handoffs_.has_unapplied_late_result();
   }
   void on_episode_ended(ByteView key, program::RuleId rule);
+  /// For a sample that continues the episode of `rule` without satisfying its condition.
+  void on_condition_unmatched(ByteView key, program::RuleId rule);
   /// For the firings that have an EpisodeLink to a sensor of this site.
   void on_firing_logged(const state::Firing& firing);
   void on_firing_ended(const state::Firing& firing);
@@ -62,16 +71,23 @@ class FiringOrder {
 
   void poll();
   [[nodiscard]] MonotonicTime get_next_time() const {
-    return changed_sensors_.empty() ? timers_.get_next_time() : context_.node.now.monotonic;
+    return changed_sensors_.empty() && !prober_.has_work() ? timers_.get_next_time()
+                                                           : context_.node.now.monotonic;
   }
 
  private:
+  /// What a repeat with SensorFiring::is_due would do, as far as its probe has shown.
+  enum class Effect : std::uint8_t { kNotProbed, kProbing, kUnknown, kNone, kWrite };
+
   struct Waiter {
     SensorFiring root;
     MonotonicTime queued_at;
     /// When it aborts the earlier families, and when it stops waiting for them.
     MonotonicTime supersede_at;
     MonotonicTime timeout_at;
+    MonotonicTime probe_at;
+    Effect effect = Effect::kNotProbed;
+    bool follows_own_rule = false;
   };
 
   /// A firing and its descendants.
@@ -83,6 +99,12 @@ class FiringOrder {
     MonotonicTime started_at = MonotonicTime::max();
     bool is_episode_open = true;
     bool is_shadow = false;
+    /// Its episode needs it, and each later sample has satisfied its condition on the values.
+    bool is_confirmed = false;
+    /// Until then, no equally critical firing of another rule aborts it while it is reachable.
+    MonotonicTime protected_until;
+    /// The same for the firings of its own rule that are not more critical.
+    MonotonicTime self_protected_until;
     /// The root's, which is not in the replicated state until its record is applied.
     Criticality root_criticality = 0;
     /// The highest of its children that need a retry, which waits for the other members.
@@ -111,7 +133,9 @@ class FiringOrder {
   /// Returns the fences of `root`, which starts `family`, against its sensor's overdue families.
   std::vector<state::Fence> list_overdue_fences(const Family& family, const SensorFiring& root);
   void queue_root(Families& families, SensorFiring root, std::optional<Error> error);
-  /// Refuses the least critical waiter, and among those the latest.
+  /// Gives `root`, which is about to start `family`, the fences of that.
+  void attach_fences(Family& family, SensorFiring& root);
+  /// Refuses the latest waiter of the least critical rule that has the most waiters.
   void shed_waiter(Families& families, bool is_shadow);
   void mark_changed(const program::Key& key);
   void set_timeouts(Waiter& waiter);
@@ -130,9 +154,22 @@ class FiringOrder {
   /// The demand with which `later` aborts `family`, or nullopt if it may abort none of it.
   [[nodiscard]] static std::optional<state::Demand> make_supersession(const Family& family,
                                                                       const Family& later);
-  [[nodiscard]] static bool is_protected(const Family& family, const Family& later);
+  [[nodiscard]] bool is_protected(const Family& family, const Family& later) const;
+  /// Whether `later` may start before `family` ends without aborting it, as if one sample had fired
+  /// both.
+  [[nodiscard]] static bool is_compatible(const Family& family, const Family& later);
+  /// Whether it depends on the Effect of `later` if that aborts `family`.
+  [[nodiscard]] static bool depends_on_effect(const Family& family, const Family& later);
+  /// Starts the probe of `family.waiter` if that is due, or ends a waiter without an effect.
+  /// Returns whether the waiter is ready for the other decisions.
+  bool advance_probe(std::span<const Family> earlier, Family& family, bool can_wait);
+  void start_probe(Family& family);
+  void apply_probe(const ProbedSample& sample);
   /// Looks up its members once for all waiters of its sensor.
   void refresh_family(Family& family) const;
+  /// For `families[0]`, a waiter that has used up much of its time behind its own rule and could
+  /// start. Lets the newest waiter of that rule replace the others, and protects it.
+  void select_newest_waiter(std::span<Family> families);
   void advance_sensor(std::span<Family> families);
 
   site::LeaderContext& context_;
@@ -140,6 +177,8 @@ class FiringOrder {
   HandoffService& handoffs_;
   /// A supersession that is raised here as a fence outlasts a failover.
   participant::FenceEnforcer& fences_;
+  txn::FiringFactory& firings_;
+  EpisodeProber prober_{coordinator_};
   absl::flat_hash_map<program::Key, Families> sensors_;
   OverdueFamilies overdue_;
   /// The sensors whose waiters poll() reconsiders.

@@ -204,7 +204,7 @@ class Leader final : public state::StateObserver {
 
   rules::HandoffService handoffs_{context_, coordinator_, fences_};
   rules::ExpectedFiringMonitor expected_firings_{context_, coordinator_};
-  rules::FiringOrder order_{context_, coordinator_, handoffs_, fences_};
+  rules::FiringOrder order_{context_, coordinator_, handoffs_, fences_, firings_};
   rules::EpisodeTracker episodes_{context_, firings_, coordinator_, order_};
   rules::TimeRules time_rules_{context_, episodes_};
   rules::ReadingIngest ingest_{context_, episodes_, time_rules_};
