@@ -78,10 +78,8 @@ FiringRun make_firing_run(const Audit& audit, const TransactionRecord& root) {
   return firing;
 }
 
-std::vector<EpisodeRun> list_episodes(const Audit& audit, RowKey sensor,
+std::vector<EpisodeRun> list_episodes(const Audit& audit, const SensorFirings& firings,
                                       const SensorHistory& samples) {
-  const SensorFirings firings = collect_firings(
-      audit, get_retry_rule(static_cast<RetryRoot>(sensor.id)), sensor, Refiring::kInterrupted);
   std::vector<EpisodeRun> episodes(1);
   for (const auto& [sampled_at, sample] : samples) {
     const bool is_stored = sample.get_acceptance_time().has_value();
@@ -236,12 +234,57 @@ void check_reports(const Audit& audit, RetryRoot root, const EpisodeRun& episode
   }
 }
 
+/// An overload that follows a normal sample in a quiet period fires `rule`, or has a report.
+void check_missed_overloads(const Audit& audit, std::string_view rule, RowKey sensor,
+                            const SensorHistory& samples, const SensorFirings& firings) {
+  constexpr Duration kSettlingTime = 50ms;
+  const auto is_stored = [](const auto& sample) {
+    return sample.second.get_acceptance_time().has_value();
+  };
+  for (auto normal = samples.begin(); normal != samples.end(); ++normal) {
+    const auto alarm = std::next(normal);
+    const auto end = std::find_if(
+        alarm, samples.end(), [](const auto& sample) { return sample.second.level < kAlarmLevel; });
+    if (normal->second.level >= kAlarmLevel || alarm == end || end == samples.end() ||
+        !is_stored(*normal) || !is_stored(*alarm) ||
+        end->first < *alarm->second.get_acceptance_time() + kSettlingTime ||
+        !is_undisturbed(audit, audit.history.workload_started_at, end->first)) {
+      continue;
+    }
+    const bool is_busy =
+        std::any_of(firings.begin(), firings.upper_bound(normal->first), [&](const auto& firing) {
+          return make_firing_run(audit, *firing.second).ended_at + kSettlingTime > normal->first;
+        });
+    const bool is_reported = std::ranges::any_of(audit.reports, [&](const Outcome* report) {
+      return report->info.rule == rule && get_row_key(report->firing_reading->key) == sensor &&
+             report->info.event_time >= normal->first && report->info.event_time < end->first;
+    });
+    audit.findings.expect(is_busy || is_reported ||
+                              firings.lower_bound(alarm->first) != firings.lower_bound(end->first),
+                          "retry.overload_fires", "{} has missed the overload of {} at {}", rule,
+                          sensor, alarm->first);
+  }
+}
+
+void check_lasting_overloads(const Audit& audit, RowKey sensor, const SensorHistory& samples) {
+  for (const std::string_view rule : kLastingRules) {
+    SensorFirings firings = collect_firings(audit, rule, sensor, Refiring::kInterrupted);
+    check_missed_overloads(audit, rule, sensor, samples, firings);
+    std::erase_if(firings,
+                  [&](const auto& firing) { return samples.at(firing.first).level < kAlarmLevel; });
+    for (const EpisodeRun& episode : list_episodes(audit, firings, samples)) {
+      check_written_keys(audit, episode);
+    }
+  }
+}
+
 Reports collect_reports(const Audit& audit) {
   Reports reports;
   for (const Outcome* report : audit.reports) {
     // The message ends with "; ID failed with REASON".
     const std::string& message = report->decision.error.message;
-    if (message.ends_with("while its result was unknown")) {
+    if (message.ends_with("while its result was unknown") ||
+        message.find("because a probe of") != std::string::npos) {
       // It names no failure.
       continue;
     }
@@ -267,7 +310,13 @@ void check_retries(const Audit& audit) {
     if (root < RetryRoot::kReadOnly) {
       continue;
     }
-    for (const EpisodeRun& episode : list_episodes(audit, sensor, samples)) {
+    if (sensor.id == kLastingSensor) {
+      check_lasting_overloads(audit, sensor, samples);
+      continue;
+    }
+    const SensorFirings firings =
+        collect_firings(audit, get_retry_rule(root), sensor, Refiring::kInterrupted);
+    for (const EpisodeRun& episode : list_episodes(audit, firings, samples)) {
       if (!episode.firings.empty()) {
         check_written_keys(audit, episode);
         check_key_set(audit, episode);

@@ -124,10 +124,37 @@ std::int64_t debit_steps(ModelTransaction& transaction, const Arguments& argumen
   return plan_steps(transaction, arguments);
 }
 
+/// p_site2 is the site count, p_tag the level, and p_amount the alarm level. The second child has
+/// another home, and the third only writes at another site.
+constexpr std::string_view kCheckLevelSql = R"(
+  FOR step IN 0..CASE WHEN p_tag >= p_amount THEN 2 ELSE -1 END LOOP
+    v_second := (p_site1 + step % 2) % p_site2;
+    PERFORM trigger_transaction(
+      shed_step((p_site1 + step) % p_site2, p_id1, 0, 0, v_second, step,
+                7 * (p_tag % 4 + step) + 1, p_tag),
+      site => v_second, idempotency_key => step);
+  END LOOP;)";
+
+std::int64_t check_level(ModelTransaction& transaction, const Arguments& arguments) {
+  const auto& [first, second, third, amount, tag] = arguments;
+  for (std::int64_t step = 0; step < 3 && tag >= amount; ++step) {
+    const std::int64_t home = (first.site + step % 2) % second.site;
+    transaction.children.push_back({"shed_step",
+                                    {{(first.site + step) % second.site, first.id},
+                                     {},
+                                     {home, step},
+                                     (7 * (tag % 4 + step)) + 1,
+                                     tag},
+                                    home});
+  }
+  return amount;
+}
+
 /// The last three are in the order of RetryRoot.
 constexpr Operation kOperations[] = {
     {"shed_step", kShedStepSql, shed_step},
     {"delegate_step", kDelegateStepSql, delegate_step},
+    {"check_level", kCheckLevelSql, check_level},
     {"plan_steps", kPlanStepsSql, plan_steps},
     {"log_steps", kLogStepsSql, log_steps},
     {"debit_steps", kDebitStepsSql, debit_steps},
@@ -140,6 +167,20 @@ DO ALSO SELECT trigger_transaction({procedure}(NEW.site, 0, {site_count}, 0, 0, 
   criticality => 8 + NEW.level % 8, deadline => '200ms',
   site => (NEW.site + NEW.site % 2) % {site_count}))";
 
+constexpr std::string_view kLastingRule = R"(
+CREATE RULE {name} AS ON UPDATE TO sensor WHERE NEW.id = {id} {condition}
+DO ALSO SELECT trigger_transaction(
+  check_level(NEW.site, {index}, {site_count}, 0, 0, 0, {alarm_level}, NEW.level),
+  deadline => '200ms', site => (NEW.site + NEW.site % 2) % {site_count});)";
+
+std::string make_lasting_rule(std::size_t index, SiteId site_count) {
+  using namespace fmt::literals;
+  return fmt::format(
+      kLastingRule, "name"_a = kLastingRules.at(index), "id"_a = kLastingSensor, "index"_a = index,
+      "condition"_a = index == 0 ? "" : fmt::format("AND NEW.level >= {}", kAlarmLevel),
+      "alarm_level"_a = kAlarmLevel, "site_count"_a = site_count);
+}
+
 }  // namespace
 
 std::span<const Operation> list_retry_operations() { return kOperations; }
@@ -149,7 +190,7 @@ std::string make_retry_rule(RetryRoot root, SiteId site_count) {
   const int id = static_cast<int>(root);
   return fmt::format(kRule, "name"_a = get_retry_rule(root), "id"_a = id,
                      "alarm_level"_a = kAlarmLevel, "site_count"_a = site_count,
-                     "procedure"_a = std::end(kOperations)[id - kRetrySensorEnd].name);
+                     "procedure"_a = std::end(kOperations)[id - kLastingSensor].name);
 }
 
 std::string make_retry_script(SiteId site_count) {
@@ -159,6 +200,7 @@ std::string make_retry_script(SiteId site_count) {
   for (const Operation& operation : kOperations) {
     script += make_procedure_script(operation.name);
   }
+  script += make_lasting_rule(0, site_count) + make_lasting_rule(1, site_count);
   return fmt::format("{}{};{};", script, make_retry_rule(RetryRoot::kReadOnly, site_count),
                      make_retry_rule(RetryRoot::kLog, site_count));
 }

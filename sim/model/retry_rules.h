@@ -1,5 +1,5 @@
 // The rules of the variant `retries`, whose checks trigger several children of which some fail.
-// Each rule has its own sensor at every site.
+// Each RetryRoot has its own sensor at every site.
 #pragma once
 
 #include <set>
@@ -16,7 +16,11 @@ enum class RetryRoot : std::uint8_t {
   /// Only an earlier release has accepted such a rule.
   kDebit,
 };
-inline constexpr std::int64_t kRetrySensorEnd = static_cast<int>(RetryRoot::kDebit) + 1;
+/// It has both kLastingRules, whose children write or fail at each alarm level.
+inline constexpr std::int64_t kLastingSensor = static_cast<int>(RetryRoot::kDebit) + 1;
+inline constexpr std::int64_t kRetrySensorEnd = kLastingSensor + 1;
+inline constexpr std::array<std::string_view, 2> kLastingRules{"retry_without_condition",
+                                                               "retry_with_condition"};
 
 inline std::string get_retry_rule(RetryRoot root) {
   return "retry_" + std::to_string(static_cast<int>(root));
