@@ -119,7 +119,7 @@ std::vector<SourceFactory> RecoverySimulation::destroy_sites(const std::set<Site
   }
   run_for_up_to(scenario_.load_duration / 2);
   std::vector<SourceFactory> sources{[] { return std::make_unique<recovery::RowSource>(); },
-                                     take_backup(*clients_.front(), sites)};
+                                     take_backup(*clients_.front(), sites, &cluster_)};
   run_for_up_to(scenario_.load_duration / 2);
   if (random.draw_boolean(0.3)) {
     sources.push_back(copy_replicas(replicas));

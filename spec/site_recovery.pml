@@ -8,9 +8,10 @@ mtype = {
   open_with_undecided_writer, orphan_accepts_commit,
   force_with_two_deciders, force_ignores_logged_commit, replica_overrides_logged_abort,
   superseded_command_continues, ballot_precedes_hearing,
+  backup_omits_skipped_home, backup_omits_undecided_home, backup_omits_skipped_participant,
   /* Cases. */
   half_lost_commit_reported, acknowledged_commit_discarded, replica_supplies_commit,
-  old_home_commits_after_a_fence,
+  old_home_commits_after_a_fence, backup_supplies_commit,
   /* Outcomes. */
   none, committed, aborted
 };
@@ -62,6 +63,9 @@ bool has_seen_commit, has_seen_abort, has_replica_commit, is_superseded;
 /* The value that a superseded command has sent. */
 mtype stale_value = none;
 bool is_reported, is_discard_reported;
+/* The first command's source is a backup with the second participant's write, and with a ledger
+ * that has its commit. */
+bool has_backup_write, has_backup_commit;
 
 #define ANNOUNCE(node, messages) SEND(messages, node, H); SEND(messages, node, P1); SEND(messages, node, P2)
 
@@ -171,6 +175,19 @@ inline answer_as_new_home() {
   ANNOUNCE(NEW(H), aborts)
 }
 
+/* A scan waits for the undecided intents of a saved participant. */
+#define can_take_backup(skips_home, skips_participant) \
+  (IS_LOST(P2) && fenced == 0 && !has_backup_write && outcome[P2] == committed && \
+   (skips_participant || outcome[P1] != none))
+inline take_backup(skips_home, skips_participant) {
+  has_backup_write = true;
+  has_backup_commit =
+    (skips_home && !MUTATED(backup_omits_skipped_home)) ||
+    (!skips_home && outcome[H] == none && !MUTATED(backup_omits_undecided_home)) ||
+    (!skips_home && skips_participant && outcome[H] == committed &&
+     !MUTATED(backup_omits_skipped_participant))
+}
+
 #define can_fence(node) (IS_SURVIVOR(node) && !HAS(fenced, node))
 inline fence(node) {
   ADD(fenced, node)
@@ -189,7 +206,8 @@ inline survey(node) {
 
 #define FORCED_VALUE \
   ((has_seen_commit && !MUTATED(force_ignores_logged_commit)) || \
-   (has_replica_commit && (!has_seen_abort || MUTATED(replica_overrides_logged_abort))) \
+   ((has_replica_commit || has_backup_commit) && \
+    (!has_seen_abort || MUTATED(replica_overrides_logged_abort))) \
    -> committed : aborted)
 #define IS_SURVEYED (NEEDS_FORCE && surveyed == SURVEYED_SET)
 /* A surviving home tells its participants itself. */
@@ -198,7 +216,8 @@ inline survey(node) {
    ((node) == H -> !has_heard_successor : IS_LOST(H)))
 #define can_force(node) (IS_SURVEYED && IS_FORCIBLE(node))
 inline force(node) {
-  REACH(replica_supplies_commit, FORCED_VALUE == committed && !has_seen_commit);
+  REACH(replica_supplies_commit, FORCED_VALUE == committed && !has_seen_commit && has_replica_commit);
+  REACH(backup_supplies_commit, (node) == H && has_backup_commit && !has_seen_commit);
   is_discard_reported = is_discard_reported || FORCED_VALUE == aborted;
   decide(node, FORCED_VALUE)
 }
@@ -209,6 +228,8 @@ inline start_other_command() {
   is_superseded = true;
   WHEN(IS_SURVEYED && MUTATED(superseded_command_continues), stale_value = FORCED_VALUE);
   has_replica_commit = IS_LOST(H) && outcome[H] == committed;
+  has_backup_write = false;
+  has_backup_commit = false;
   has_seen_commit = false;
   has_seen_abort = false;
   surveyed = 0;
@@ -248,6 +269,7 @@ inline check_invariants() {
   assert(!(outcome[H] == committed && SURVIVOR_HAS(aborted)) ||
          (is_discard_reported && (!WITNESSES || LOST_DECIDER_COUNT > 1)));
   assert(!(is_open && IS_LOST(P2) && SURVIVOR_HAS(committed)) || is_reported);
+  assert(!(has_backup_write && SURVIVOR_HAS(aborted)));
   REACH(half_lost_commit_reported, is_open && IS_LOST(P2) && is_reported);
   REACH(acknowledged_commit_discarded, outcome[H] == committed && SURVIVOR_HAS(aborted))
 }
@@ -275,6 +297,8 @@ active proctype cluster() {
   STEP(vote, P1) STEP(vote, P2) STEP(propose) STEP(revoke) STEP(request_recovery, P1)
   WITNESS_STEPS(W1, W2) WITNESS_STEPS(NEW(W1), NEW(W2))
   LEARNER_STEPS(H) LEARNER_STEPS(P1) LEARNER_STEPS(P2)
+  STEP(take_backup, false, false) STEP(take_backup, false, true)
+  STEP(take_backup, true, false) STEP(take_backup, true, true)
   STEP(fence, W1) STEP(fence, W2)
   STEP(hear_successor) STEP(answer_as_new_home) STEP(start_other_command) STEP(open_site) STEP(check_invariants)
   od

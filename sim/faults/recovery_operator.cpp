@@ -1,5 +1,6 @@
 #include "sim/faults/recovery_operator.h"
 
+#include "backup/saved_ledgers.h"
 #include "recovery/recovery_plan.h"
 #include "recovery/replica_source.h"
 
@@ -31,6 +32,24 @@ void add_image(recovery::ReplicaSource& source, ShardId shard, const DiskImage& 
     }
   };
   source.add_replica(shard, {read_chunks, read_entries}, end);
+}
+
+bool try_copy_ledgers(Cluster& cluster, const std::set<SiteId>& sites,
+                      std::vector<backup::RowBatch>& batches) {
+  std::set<ShardId> saved_shards;
+  std::set<ShardId> skipped_shards;
+  for (const ShardId shard : cluster.get_world().topology.list_shards()) {
+    (sites.contains(get_site(shard)) ? saved_shards : skipped_shards).insert(shard);
+  }
+  SimulatedEnvironment environment(cluster);
+  try {
+    backup::copy_ledgers(std::bind_front(&SimulatedEnvironment::run_calls, &environment),
+                         saved_shards, skipped_shards,
+                         [&](const backup::RowBatch& batch) { batches.push_back(batch); });
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -105,7 +124,7 @@ std::optional<std::vector<Row>> scan_rows(ClientProcess& client, SiteId site,
   return rows;
 }
 
-SourceFactory take_backup(ClientProcess& client, const std::set<SiteId>& sites) {
+SourceFactory take_backup(ClientProcess& client, const std::set<SiteId>& sites, Cluster* cluster) {
   const auto catalog = client.run_request<Result<CatalogSnapshot>>(&ClientCore::fetch_catalog);
   const auto state =
       client.run_request<Result<SnapshotState>>(&ClientCore::describe_snapshot, SnapshotRequest{});
@@ -129,6 +148,10 @@ SourceFactory take_backup(ClientProcess& client, const std::set<SiteId>& sites) 
       }
       batches.push_back({table->name, std::move(*rows)});
     }
+  }
+  header.has_sensors_and_ledgers = cluster != nullptr;
+  if (cluster != nullptr && !try_copy_ledgers(*cluster, sites, batches)) {
+    return nullptr;
   }
   return [header, batches] {
     return std::make_unique<recovery::BackupSource>(

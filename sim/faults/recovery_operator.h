@@ -22,10 +22,15 @@ class SimulatedEnvironment final : public recovery::Environment {
   explicit SimulatedEnvironment(Cluster& cluster, std::optional<int> call_limit = std::nullopt,
                                 std::string role = "admin")
       : cluster_(cluster),
-        client_(cluster.add_client(0, std::move(role))),
+        role_(std::move(role)),
+        client_(cluster.add_client(0, role_)),
         call_limit_(call_limit) {}
 
   std::vector<Result<Bytes>> run_calls(std::vector<Call> calls) override;
+  Result<CatalogSnapshot> fetch_catalog(SiteId site) override {
+    return (site == client_.get_home() ? client_ : cluster_.add_client(site, role_))
+        .run_request<Result<CatalogSnapshot>>(&client::ClientCore::fetch_catalog);
+  }
   void sleep_for(Duration duration) override { cluster_.get_scheduler().run_for(duration); }
   void print_progress(std::string_view line) override {
     cluster_.get_world().trace.print_event("recovery: {}", line);
@@ -36,6 +41,7 @@ class SimulatedEnvironment final : public recovery::Environment {
 
  private:
   Cluster& cluster_;
+  std::string role_;
   ClientProcess& client_;
   std::optional<int> call_limit_;
 };
@@ -49,8 +55,10 @@ void fence_running_sites(Cluster& cluster, const std::set<SiteId>& sites, Durati
 std::optional<std::vector<Row>> scan_rows(ClientProcess& client, SiteId site,
                                           const std::string& table, Timestamp& timestamp);
 
-/// Saves the durable rows and hold-offs of `sites`. The result is empty if a request fails.
-SourceFactory take_backup(ClientProcess& client, const std::set<SiteId>& sites);
+/// Saves the durable rows and hold-offs of `sites`, and skips the other sites of `cluster`. Without
+/// `cluster`, it has no ledgers, as in format 3. The result is empty if a request fails.
+SourceFactory take_backup(ClientProcess& client, const std::set<SiteId>& sites,
+                          Cluster* cluster = nullptr);
 /// Copies the disks of `nodes`, which must be one replica of each lost shard.
 SourceFactory copy_replicas(const std::vector<Node*>& nodes);
 

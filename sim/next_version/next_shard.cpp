@@ -60,7 +60,7 @@ class NextShard final : public shard::Shard, private Network {
     shard_.transfer_leadership(target);
   }
   void begin_shutdown() override { shard_.begin_shutdown(); }
-  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) const override {
+  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) override {
     return shard_.encode_fence_notice(shard);
   }
   void handle_fence_notice(ShardId sender, ByteView notice, Instant now) override {

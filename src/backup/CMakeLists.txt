@@ -1,1 +1,1 @@
-firmdb_add_library(backup firmdb_client firmdb_session firmdb_sql firmdb_storage)
+firmdb_add_library(backup firmdb_client firmdb_session firmdb_sql firmdb_state firmdb_storage)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "backup/saved_ledgers.h"
 #include "backup/snapshot.h"
 #include "program/added_columns.h"
 #include "protocol/client_messages.h"
@@ -75,9 +76,11 @@ void check_erased_cluster(const BackupHeader& header, const std::filesystem::pat
 /// `history_loss_count` is the client's at the start of the backup.
 BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
                             const std::set<ShardId>& skipped_shards,
-                            std::uint64_t history_loss_count) {
+                            const std::string& cluster_name, std::uint64_t history_loss_count) {
   Snapshot snapshot(client, skipped_shards);
-  const BackupHeader& header = snapshot.get_header();
+  BackupHeader header = snapshot.get_header();
+  header.cluster_name = cluster_name;
+  header.has_sensors_and_ledgers = true;
   check_erased_cluster(header, path);
 
   BackupWriter writer(path, header);
@@ -86,6 +89,12 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
   copy_table(client, *snapshot.get_tables().find_table(program::kHoldOffsTable), snapshot, writer);
   // Steps have no versions. This scan has those that run while the rows are read.
   copy_table(client, {.name = std::string(protocol::kStepTable)}, snapshot, writer);
+  // A scan passes every sample that is newer than the snapshot, so the sensors come first.
+  for (const auto& table : snapshot.get_tables().tables) {
+    if (table->kind == program::TableKind::kReading) {
+      copy_table(client, *table, snapshot, writer);
+    }
+  }
   for (const auto& table : snapshot.get_tables().tables) {
     if (table->kind == program::TableKind::kDurable) {
       summary.row_count += copy_table(client, *table, snapshot, writer);
@@ -94,6 +103,9 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
   // By now, each home has logged the outcomes of the commits in the snapshot.
   copy_table(client, {.name = std::string(protocol::kEpisodeTable)}, snapshot, writer);
   copy_table(client, {.name = std::string(protocol::kStepTable)}, snapshot, writer);
+  copy_ledgers(std::bind_front(run_recovery_steps, std::ref(client)),
+               {snapshot.get_shards().begin(), snapshot.get_shards().end()}, skipped_shards,
+               [&](const RowBatch& batch) { writer.write_batch(batch); });
   if (client.get_history_loss_count() != history_loss_count) {
     throw std::runtime_error("a site was erased or returned to older files during the backup");
   }
@@ -103,8 +115,24 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
 
 }  // namespace
 
+std::vector<Result<Bytes>> run_recovery_steps(Client& client,
+                                              std::vector<std::pair<ShardId, Bytes>> calls) {
+  std::vector<Future<Result<Bytes>>> futures;
+  for (auto& [shard, request] : calls) {
+    client.run_recovery_step(get_site(shard), get_shard_index(shard), std::move(request),
+                             futures.emplace_back().get_callback());
+  }
+  std::vector<Result<Bytes>> results;
+  results.reserve(futures.size());
+  for (Future<Result<Bytes>>& future : futures) {
+    results.push_back(future.wait_for_result());
+  }
+  return results;
+}
+
 BackupSummary write_backup(Client& client, const std::filesystem::path& path,
-                           const std::set<ShardId>& skipped_shards) {
+                           const std::set<ShardId>& skipped_shards,
+                           const std::string& cluster_name) {
   if (!skipped_shards.empty() && std::filesystem::exists(path)) {
     throw std::runtime_error(
         fmt::format("{} exists and may have the only copy of the skipped rows: name a new file",
@@ -113,7 +141,7 @@ BackupSummary write_backup(Client& client, const std::filesystem::path& path,
   const std::uint64_t history_loss_count = client.get_history_loss_count();
   for (int attempt = 1;; ++attempt) {
     try {
-      return copy_snapshot(client, path, skipped_shards, history_loss_count);
+      return copy_snapshot(client, path, skipped_shards, cluster_name, history_loss_count);
     } catch (const session::SqlError& error) {
       // A table was replaced, or a leader that restarted from a newer checkpoint lacks the
       // snapshot's row versions. A new snapshot is readable.

@@ -16,7 +16,7 @@ namespace {
 
 /// "FIRMBKUP". Frame i has the salt kMagic + i, so a missing or reordered frame is invalid.
 constexpr std::uint64_t kMagic = 0x50554B424D524946;
-constexpr std::uint32_t kVersion = 3;
+constexpr std::uint32_t kVersion = 4;
 /// The header, which holds every definition, is the largest frame.
 constexpr std::size_t kMaxPayloadBytes = 2 * program::kMaxRuleSetBytes;
 
@@ -59,6 +59,10 @@ std::vector<std::string> list_warnings(const BackupHeader& header) {
         get_shard_index(shard)));
   }
   return warnings;
+}
+
+Row make_sensor_row(const program::Table& table, const Row& sample) {
+  return {sample.at(table.site_column), Null{}, table.name, encode_bytes(sample)};
 }
 
 BackupWriter::BackupWriter(const std::filesystem::path& path, const BackupHeader& header)
@@ -106,12 +110,16 @@ BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
   if (version == 1) {
     auto header = decode_record<HeaderOfVersion1>(read_frame());
     header_ = {header.site_count, header.timestamp, std::move(header.catalog)};
-  } else if (version == 2) {
-    header_ =
-        decode_record<BackupHeader>(Bytes(read_frame()) + encode_bytes(header_.skipped_shards) +
-                                    encode_bytes(header_.cluster_incarnation));
-  } else if (version == kVersion) {
-    header_ = decode_record<BackupHeader>(read_frame());
+  } else if (version >= 2 && version <= kVersion) {
+    Bytes payload(read_frame());
+    if (version < 3) {
+      payload += encode_bytes(header_.skipped_shards) + encode_bytes(header_.cluster_incarnation);
+    }
+    if (version < 4) {
+      payload += encode_bytes(header_.cluster_name) + encode_bytes(header_.arming_changes) +
+                 encode_bytes(header_.has_sensors_and_ledgers);
+    }
+    header_ = decode_record<BackupHeader>(payload);
   } else {
     throw std::runtime_error(
         fmt::format("the backup has format version {}; this program reads versions 1 to {}",

@@ -28,6 +28,12 @@ struct BackupHeader {
   std::vector<ShardId> skipped_shards;
   /// The incarnation of site 0, which identifies the cluster. 0 before version 3.
   std::uint32_t cluster_incarnation = 0;
+  /// The rest is from version 4 on. The clusters that began with data format 2 share an
+  /// incarnation.
+  std::string cluster_name;
+  /// The latest change of each rule that was ever armed or disarmed.
+  std::vector<SnapshotState::ArmingChange> arming_changes;
+  bool has_sensors_and_ledgers = false;
 };
 
 /// Returns the tables of `catalog`, without its other definitions.
@@ -41,6 +47,9 @@ struct RowBatch {
   std::string table;
   std::vector<Row> rows;
 };
+
+/// Returns the row of protocol::RestoreEpisodes for the last `sample` of a sensor of `table`.
+Row make_sensor_row(const program::Table& table, const Row& sample);
 
 /// Writes a temporary file, which the destructor deletes unless commit_file() has renamed it.
 class BackupWriter {

@@ -61,6 +61,15 @@ void DefinitionLoader::send_marks(Timestamp timestamp, int max_attempt_count) {
   }
 }
 
+void DefinitionLoader::load_sensors(const program::Table& table, const std::vector<Row>& samples) {
+  std::vector<Row> rows;
+  rows.reserve(samples.size());
+  for (const Row& sample : samples) {
+    rows.push_back(make_sensor_row(table, sample));
+  }
+  send_episodes(client_, std::move(rows));
+}
+
 std::size_t DefinitionLoader::cancel_steps(std::vector<RowBatch> batches) {
   absl::flat_hash_set<std::string> ids;
   for (RowBatch& batch : batches) {
@@ -74,6 +83,11 @@ std::size_t DefinitionLoader::cancel_steps(std::vector<RowBatch> batches) {
 }
 
 void DefinitionLoader::load_other_definitions(std::vector<RowBatch> episodes) {
+  if (std::ranges::any_of(catalog_->tables,
+                          [](const auto& table) { return table->has_history(); })) {
+    // Each site discards the history of the tables that it now has.
+    mark_sites_restored();
+  }
   load_schema(Kind::kProcedure);
   const absl::flat_hash_set<program::RuleId> disarmed_ids(header_.disarmed_rules.begin(),
                                                           header_.disarmed_rules.end());
@@ -192,8 +206,9 @@ void DefinitionLoader::wait_until_disarmed(std::span<const std::string> names) {
   for (SiteId site = 0; site < client_.get_site_count(); ++site) {
     for (int poll_count = 1;; ++poll_count) {
       const TransactionResult result = BlockingClient(client_).execute_sql(
-          "SELECT count(*) FROM firmdb_rule_arming "
-          "WHERE site = $1 AND name >= $2 AND name <= $3 AND NOT is_armed",
+          fmt::format("SELECT count(*) FROM {} WHERE site = $1 AND name >= $2 AND name <= $3 AND "
+                      "NOT is_armed",
+                      catalog_->find_table(program::kRuleArmingTable)->name),
           {std::int64_t{site}, names.front(), names.back()}, kRestoreOptions);
       if (result.decision.result.rows == std::vector<Row>{expected_row}) {
         break;

@@ -22,6 +22,8 @@ class DefinitionLoader {
     send_marks(std::max(header_.timestamp, to_timestamp(header_.steady_time)), 1);
   }
   void load_tables() { load_schema(CatalogDefinition::Kind::kTable); }
+  /// `samples` are the last ones of sensors of one site.
+  void load_sensors(const program::Table& table, const std::vector<Row>& samples);
   /// Records a `canceled` outcome for each distinct step in `batches`, and returns their count.
   std::size_t cancel_steps(std::vector<RowBatch> batches);
   /// Call it after the rows are loaded. Timer rules run from its last step on.

@@ -6,6 +6,7 @@
 #include "backup/backup.h"
 #include "backup/definition_loader.h"
 #include "backup/row_loader.h"
+#include "backup/saved_ledgers.h"
 #include "net/descriptor.h"
 #include "program/executor.h"
 #include "program/value_text.h"
@@ -116,8 +117,15 @@ std::vector<RowBatch> load_rows(Client& client, DefinitionLoader& definitions, B
       steps.push_back(std::move(*batch));
       continue;
     }
+    if (table == nullptr && batch->table == kLedgerTable) {
+      continue;
+    }
     if (table == nullptr) {
       throw std::runtime_error(fmt::format("the backup does not define table {}", batch->table));
+    }
+    if (table->kind == program::TableKind::kReading) {
+      definitions.load_sensors(*table, batch->rows);
+      continue;
     }
     if (table->id == program::kHoldOffsTable) {
       // A site takes the time from `started_at`, the last column, to the row's commit for a step

@@ -57,9 +57,11 @@ Snapshot::Snapshot(Client& client, const std::set<ShardId>& skipped_shards) : cl
     std::this_thread::sleep_for(kRetryDelay);
   }
   for (const CatalogDefinition& definition : header_.catalog.definitions) {
-    if (const auto change = arming_.find(definition.id);
-        change != arming_.end() && !change->second.is_armed) {
-      header_.disarmed_rules.push_back(definition.id);
+    if (const auto change = arming_.find(definition.id); change != arming_.end()) {
+      header_.arming_changes.push_back(change->second);
+      if (!change->second.is_armed) {
+        header_.disarmed_rules.push_back(definition.id);
+      }
     }
   }
 }

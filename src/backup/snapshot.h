@@ -19,6 +19,8 @@ class Snapshot {
   explicit Snapshot(Client& client, const std::set<ShardId>& skipped_shards = {});
 
   [[nodiscard]] const BackupHeader& get_header() const { return header_; }
+  /// Those that are saved.
+  [[nodiscard]] const std::vector<ShardId>& get_shards() const { return shards_; }
   /// The ScanRequest::start_key of each site that has a saved shard.
   [[nodiscard]] const std::map<SiteId, std::string>& get_start_keys() const { return start_keys_; }
   /// The catalog's tables, without its other definitions.

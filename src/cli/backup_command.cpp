@@ -74,7 +74,8 @@ void run_backup(BackupArguments& arguments) {
   };
   arguments.client.home_site = get_site(std::ranges::min(cluster.list_shards(), {}, get_rank));
   const auto client = session::get_or_throw(Client::connect(arguments.client));
-  print_summary("Saved", backup::write_backup(*client, arguments.file, skipped_shards));
+  print_summary("Saved",
+                backup::write_backup(*client, arguments.file, skipped_shards, cluster.name));
 }
 
 }  // namespace
@@ -82,7 +83,7 @@ void run_backup(BackupArguments& arguments) {
 void add_backup_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("backup", "Write a snapshot of the catalog and all durable tables");
-  command.footer("It takes no locks, so transactions continue. Readings are not included.");
+  command.footer("It takes no locks, so transactions continue. It has each sensor's last sample.");
   const auto arguments = add_common_options(command);
   command
       .add_option("--skip-site", arguments->skipped_sites,

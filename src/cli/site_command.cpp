@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <thread>
 
+#include "backup/backup.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "config/cluster_config.h"
@@ -27,29 +28,30 @@ struct RecoverArguments {
 class ClientEnvironment final : public recovery::Environment {
  public:
   explicit ClientEnvironment(const ClientOptions& options)
-      : client_(session::get_or_throw(Client::connect(options))) {}
+      : options_(options), client_(session::get_or_throw(Client::connect(options))) {}
 
   std::vector<Result<Bytes>> run_calls(std::vector<Call> calls) override {
-    std::vector<Future<Result<Bytes>>> futures;
-    for (auto& [shard, request] : calls) {
-      client_->run_recovery_step(get_site(shard), get_shard_index(shard), std::move(request),
-                                 futures.emplace_back().get_callback());
+    return backup::run_recovery_steps(*client_, std::move(calls));
+  }
+  Result<CatalogSnapshot> fetch_catalog(SiteId site) override {
+    if (site == options_.home_site) {
+      return BlockingClient(*client_).fetch_catalog();
     }
-    std::vector<Result<Bytes>> results;
-    results.reserve(futures.size());
-    for (Future<Result<Bytes>>& future : futures) {
-      results.push_back(future.wait_for_result());
-    }
-    return results;
+    ClientOptions options = options_;
+    options.home_site = site;
+    const auto client = session::get_or_throw(Client::connect(options));
+    return BlockingClient(*client).fetch_catalog();
   }
   void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
   void print_progress(std::string_view line) override { fmt::print(stderr, "{}\n", line); }
 
  private:
+  ClientOptions options_;
   std::unique_ptr<Client> client_;
 };
 
-std::unique_ptr<recovery::RowSource> open_source(const std::vector<std::string>& arguments) {
+std::unique_ptr<recovery::RowSource> open_source(const std::vector<std::string>& arguments,
+                                                 const std::string& cluster_name) {
   const std::string& kind = arguments.front();
   const std::span paths = std::span(arguments).subspan(1);
   if (kind == "empty" && paths.empty()) {
@@ -64,15 +66,17 @@ std::unique_ptr<recovery::RowSource> open_source(const std::vector<std::string>&
   }
   auto source = std::make_unique<recovery::ReplicaSource>();
   for (const std::string& path : paths) {
-    source->add_directory(path);
+    source->add_directory(path, cluster_name);
   }
   return source;
 }
 
 void run_recover_command(RecoverArguments& arguments) {
   recovery::RecoveryOptions& options = arguments.options;
-  const std::unique_ptr<recovery::RowSource> source = open_source(arguments.source);
-  options.shards = config::load_cluster_config(arguments.client.cluster_file).list_shards();
+  const auto cluster = config::load_cluster_config(arguments.client.cluster_file);
+  const std::unique_ptr<recovery::RowSource> source = open_source(arguments.source, cluster.name);
+  options.shards = cluster.list_shards();
+  options.cluster_name = cluster.name;
   options.on_report = [](const recovery::LossReport& report) {
     fmt::print("{}", format_report(report));
     if (std::fflush(stdout) != 0) {

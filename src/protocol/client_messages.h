@@ -488,7 +488,8 @@ inline constexpr std::int64_t kShardNumberStep = 1'000'000'000'000'000;
 /// An administrator's Scan of this name, which is no identifier of a table, reads the episodes.
 inline constexpr std::string_view kEpisodeTable = "firmdb episodes";
 
-/// The values of a row of kEpisodeTable. The sensor's primary key follows them.
+/// The values of a row of kEpisodeTable. The sensor's primary key follows them. In RestoreEpisodes,
+/// a row whose kRule is NULL is a sensor, and its kState is its last sample.
 struct EpisodeColumn {
   enum : std::uint8_t { kSite, kRule, kTable, kState, kFirstKeyColumn };
 };

@@ -16,7 +16,11 @@ std::string format_point(Timestamp timestamp) {
 }
 
 /// A slot can have committed only if no surviving participant lacks a vote or has a true abort.
-bool is_discarded(const SlotHistory& history, std::span<const ShardId> lost_shards) {
+/// A home discards only the slots that may have.
+bool is_discarded(ShardId home, const SlotHistory& history, std::span<const ShardId> lost_shards) {
+  if (absl::c_linear_search(history.discarders, home)) {
+    return true;
+  }
   return !history.discarders.empty() && !history.participants.empty() &&
          std::ranges::all_of(history.participants, [&](ShardId shard) {
            return absl::c_linear_search(lost_shards, shard) ||
@@ -41,12 +45,19 @@ LossReport make_loss_report(std::span<const ShardId> lost_shards, const CommitIn
     min_timestamp = std::min(min_timestamp, source.get_timestamp(shard));
   }
   std::vector<const CommitIndex*> indexes = source.list_indexes();
+  // Only the source's ledgers have the commits between a shard that it lacks and another lost one.
+  if (min_timestamp == Timestamp{}) {
+    for (const CommitIndex* const index : indexes) {
+      report.coverage_start = std::max(report.coverage_start, index->compute_coverage_start());
+    }
+  }
+  report.unconfirmed_transactions = source.list_unconfirmed_commits(survivors);
   indexes.insert(indexes.begin(), &survivors);
   absl::btree_set<state::AttemptId> listed_slots;
   for (const CommitIndex* const index : indexes) {
     for (const auto& [slot, history] : index->get_slots()) {
       const std::optional<Timestamp> timestamp = find_outcome(slot);
-      if (index == &survivors && is_discarded(history, lost_shards) &&
+      if (index == &survivors && is_discarded(slot.block.home, history, lost_shards) &&
           history.discarded_at > min_timestamp && history.discarded_at <= max_timestamp) {
         report.discarded_transactions.push_back(history.transaction);
       }
@@ -91,6 +102,16 @@ std::string format_report(const LossReport& report) {
   for (const TransactionId& transaction : report.discarded_transactions) {
     fmt::format_to(output, "in_doubt {}\n", to_string(transaction));
   }
+  for (const TransactionId& transaction : report.unconfirmed_transactions) {
+    fmt::format_to(output, "unconfirmed {}\n", to_string(transaction));
+  }
+  for (const auto& [id, procedure] : report.canceled_firings) {
+    fmt::format_to(output, "canceled {} procedure={}\n", to_string(id), procedure);
+  }
+  for (const auto& [rule, sensor] : report.episodes) {
+    fmt::format_to(output, "{} rule={} sensor={}\n",
+                   report.keeps_episodes ? "kept_episode" : "dropped_episode", rule, sensor);
+  }
   fmt::format_to(
       output, "Cross-site transactions: {} half lost, {} wholly lost, {} in doubt and aborted.\n",
       half_lost_count, report.commits.size() - half_lost_count,
@@ -99,6 +120,15 @@ std::string format_report(const LossReport& report) {
     fmt::format_to(output, "Site {} also loses, unlisted, its local commits{}.\n", shard,
                    timestamp == Timestamp{} ? "" : " after " + format_point(timestamp));
   }
+  if (report.source_timestamps.size() > 1) {
+    text +=
+        "The list is incomplete for later commits between the lost shards, of which no other "
+        "shard has a record.\n";
+  }
+  text +=
+      "Also lost: outcomes, events, cursors with their unacknowledged commands, and sample "
+      "history. Timer rules skip their current period. Transactions that read a lost write are "
+      "not listed.\n";
   if (!report.is_complete()) {
     fmt::format_to(output, "The list is complete only after {}, where the ledgers start.\n",
                    format_point(report.coverage_start));

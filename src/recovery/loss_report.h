@@ -15,6 +15,13 @@ struct LostCommit {
   state::ShardList keeping_shards;
 };
 
+/// An episode that the source has, and that may have written.
+struct OpenEpisode {
+  std::string rule;
+  /// The sensor's table and primary key.
+  std::string sensor;
+};
+
 struct LossReport {
   /// By lost shard: its commits after this timestamp are lost, unless the source has them.
   absl::btree_map<ShardId, Timestamp> source_timestamps;
@@ -25,6 +32,13 @@ struct LossReport {
   /// `commits` may lack those up to this timestamp.
   Timestamp coverage_start{};
   std::vector<std::string> warnings;
+  /// Kept as committed, although a later leader may have answered them as aborted.
+  std::vector<TransactionId> unconfirmed_transactions;
+  /// They do not run after the recovery, and may have run before it.
+  std::vector<state::PendingFiring> canceled_firings;
+  std::vector<OpenEpisode> episodes;
+  /// False: their rules act again if the conditions hold.
+  bool keeps_episodes = false;
 
   [[nodiscard]] bool is_complete() const;
 };

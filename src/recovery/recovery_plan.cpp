@@ -111,7 +111,7 @@ std::optional<ShardId> find_heard_shard(const Surveys& survivors) {
 
 ClusterView make_cluster_view(const RecoveryOptions& options, std::span<const ShardId> lost_shards,
                               const Surveys& survivors) {
-  ClusterView cluster{merge_incarnations(survivors)};
+  ClusterView cluster{.incarnations = merge_incarnations(survivors), .name = options.cluster_name};
   auto fences = merge_fences(survivors);
   for (const auto& [shard, survey] : survivors) {
     if (survey.site_count > get_site(options.shards.back()) + 1) {
@@ -138,8 +138,8 @@ ClusterView make_cluster_view(const RecoveryOptions& options, std::span<const Sh
 }
 
 std::vector<state::ShardFence> plan_fences(const ClusterView& cluster, const Surveys& survivors,
-                                           const Surveys& successors,
-                                           std::string_view source_name) {
+                                           const Surveys& successors, std::string_view source_name,
+                                           state::Generation claimed_generation) {
   const std::uint64_t digest = compute_digest(successors, source_name);
   auto logged = merge_fences(survivors);
   std::vector<state::ShardFence> fences;
@@ -150,7 +150,7 @@ std::vector<state::ShardFence> plan_fences(const ClusterView& cluster, const Sur
       const state::ShardFence fence = entry.second.recovery.get_fence(latest.shard);
       return fence.generation == latest.generation && fence.digest != digest && fence.digest != 0;
     });
-    if (latest.digest == digest && !is_contested) {
+    if (latest.digest == digest && !is_contested && latest.generation >= claimed_generation) {
       fences.push_back(latest);
     }
   }

@@ -17,9 +17,10 @@ std::optional<ShardId> find_heard_shard(const Surveys& survivors);
 ClusterView make_cluster_view(const RecoveryOptions& options, std::span<const ShardId> lost_shards,
                               const Surveys& survivors);
 /// Returns the fences of the interrupted recovery with the same `successors` and `source_name`, or
-/// else new ones.
+/// else new ones. `claimed_generation` is the highest that a successor is claimed for.
 std::vector<state::ShardFence> plan_fences(const ClusterView& cluster, const Surveys& survivors,
-                                           const Surveys& successors, std::string_view source_name);
+                                           const Surveys& successors, std::string_view source_name,
+                                           state::Generation claimed_generation = 0);
 /// `survivors` must follow the settlement.
 state::AdoptionRecord make_adoption(const Surveys& survivors);
 

@@ -3,17 +3,101 @@
 #include <absl/algorithm/container.h>
 #include <fmt/ranges.h>
 
+#include "backup/backup_file.h"
 #include "base/timestamp.h"
+#include "program/added_columns.h"
 #include "program/key.h"
+#include "program/missing_data.h"
+#include "shard/episode_backup.h"
 #include "shard/stored_data.h"
+#include "storage/data_directory.h"
 #include "storage/file_log_store.h"
 
 namespace firmdb::recovery {
 
+namespace {
+
+/// Counts the members of episodes that are running at another shard as possible writes. The
+/// replica's undecided commits are complete, so any other member has had no effect.
+void mark_handed_members(state::ShardState& state) {
+  state::MemberCounter members(state);
+  state.firings.visit_all([&](const state::Firing& firing) {
+    if (get_home_shard(firing.id) != state.shard && firing.episode && !firing.is_result_unknown()) {
+      members.mark_unknown(firing);
+    }
+  });
+}
+
+}  // namespace
+
+void ReplicaSource::Replica::read_definitions() {
+  const state::CatalogPosition end_position = state->catalog.get_end();
+  if (end_position == catalog_end) {
+    return;
+  }
+  const bool is_rewritten = end_position.base_version != catalog_end.base_version;
+  if (is_rewritten) {
+    for (const auto& [id, definition] : definitions) {
+      dropped_ids.insert(id);
+    }
+  }
+  const Bytes changes(state->catalog.share_changes(is_rewritten ? 0 : catalog_end.offset));
+  for (ByteReader reader(changes); !reader.is_at_end();) {
+    program::CatalogChange change;
+    decode_from(reader, change);
+    if (reader.has_failed()) {
+      throw std::runtime_error(fmt::format("the catalog of site {} is malformed", state->shard));
+    }
+    dropped_ids.insert(change.dropped_ids.begin(), change.dropped_ids.end());
+    for (const program::Definition& definition : change.source.definitions) {
+      dropped_ids.erase(definition.id);
+      definitions[definition.id] = definition;
+    }
+  }
+  catalog_end = end_position;
+}
+
+DefinitionMap ReplicaSource::Replica::list_current_definitions() const {
+  DefinitionMap current = definitions;
+  absl::erase_if(current, [&](const auto& entry) { return dropped_ids.contains(entry.first); });
+  return current;
+}
+
+void ReplicaSource::Replica::complete_home_blocks(const OutcomeFinder& find_outcome) {
+  std::vector<std::tuple<Timestamp, state::AttemptId, TransactionId>> commits;
+  state->home_blocks.visit_all([&](const state::HomeBlock& block) {
+    for (const state::Slot index :
+         state::SlotRange(state::make_leading_mask(block.offsets.size()))) {
+      const state::AttemptId slot{block.block.header.id, index};
+      const std::optional<Timestamp> timestamp = find_outcome(slot);
+      if (timestamp && !block.ballots.get_value(index).is_chosen) {
+        commits.emplace_back(*timestamp, slot, block.decode_slot(index).transaction);
+      } else if (timestamp && !is_resolved(*state, slot)) {
+        unconfirmed_commits.emplace_back(slot, block.decode_slot(index).transaction);
+      }
+    }
+  });
+  // A parent precedes its children.
+  std::ranges::sort(commits);
+  for (const auto& [timestamp, slot, transaction] : commits) {
+    if (transaction.is_from_client() || state->firings.find(transaction) != nullptr) {
+      const state::Acceptance value{state::kRecoveryBallot, {{timestamp, to_time(timestamp)}}};
+      const state::BallotRequest request{.block = slot.block,
+                                         .slots = state::to_mask(slot.slot),
+                                         .step = state::BallotStep::kLearn,
+                                         .input = {state::kRecoveryBallot, value, true}};
+      state::FollowerObserver observer;
+      state->apply_records(encode_bytes(state::Record(state::BallotRecord{request})), observer);
+    }
+  }
+  mark_handed_members(*state);
+}
+
 void ReplicaSource::add_replica(ShardId shard, const replication::StoredData& data,
                                 replication::LogPosition end) {
-  Replica replica{shard::replay_stored_data(shard, {}, data), end};
-  if (!replica.state) {
+  Replica replica{std::make_unique<state::ShardState>(shard, EngineOptions()), end};
+  replica.state->keeps_dropped_tables = true;
+  if (!shard::replay_stored_data(*replica.state, data, [&] { replica.read_definitions(); })) {
     throw std::runtime_error(fmt::format("the replica of site {} has an unknown record", shard));
   }
   const state::CommitLedger& ledger = replica.state->ledger;
@@ -32,10 +116,16 @@ void ReplicaSource::add_replica(ShardId shard, const replication::StoredData& da
   }
 }
 
-void ReplicaSource::add_directory(const std::filesystem::path& directory) {
+void ReplicaSource::add_directory(const std::filesystem::path& directory,
+                                  const std::string& cluster_name) {
   const std::string corruption = storage::read_data_directory(
       directory, [this](ShardId shard, const replication::StoredData& data,
                         replication::LogPosition end) { add_replica(shard, data, end); });
+  if (!storage::has_cluster_name({.directory = directory, .cluster_name = cluster_name})) {
+    throw std::runtime_error(fmt::format(
+        "the directory {} has not served in this cluster: its IDENTITY file does not name \"{}\"",
+        directory.string(), cluster_name));
+  }
   if (!corruption.empty()) {
     warnings_.push_back(
         fmt::format("the log in {} is used only in part: {}", directory.string(), corruption));
@@ -58,7 +148,6 @@ std::vector<std::string> ReplicaSource::attach_cluster(const ClusterView& cluste
       throw std::runtime_error(fmt::format("no directory is a replica of site {}", shard));
     }
   }
-  program::CatalogVersion version = cluster.catalog.version;
   for (auto& [shard, replica] : replicas_) {
     const state::ShardState& state = *replica.state;
     if (!cluster.heard_terms.contains(shard)) {
@@ -75,12 +164,43 @@ std::vector<std::string> ReplicaSource::attach_cluster(const ClusterView& cluste
           fmt::format("the directory of site {} has not served in this cluster", shard));
     }
     replica.is_deposed = cluster.heard_terms.at(shard) > replica.end.term;
-    if (head.version > version) {
-      version = head.version;
-      later_catalog_ = &state.catalog;
+  }
+  // The replicas of one cluster's shards differ only in how many versions they have.
+  const Replica& latest = std::ranges::max_element(replicas_, {}, [](const auto& entry) {
+                            return entry.second.state->catalog.get_version();
+                          })->second;
+  DefinitionMap definitions = latest.definitions;
+  for (const auto& [shard, replica] : replicas_) {
+    definitions.insert(replica.definitions.begin(), replica.definitions.end());
+  }
+  std::ranges::move(match_catalog(definitions, select_definitions(cluster),
+                                  latest.state->catalog.get_head().table_ids),
+                    std::back_inserter(warnings_));
+  return warnings_;
+}
+
+// A deposed leader's successor may have discarded its last versions.
+DefinitionMap ReplicaSource::select_definitions(const ClusterView& cluster) {
+  DefinitionMap definitions = cluster.fetch_definitions();
+  program::CatalogVersion version = cluster.catalog.version;
+  for (const bool is_deposed : {false, true}) {
+    for (const auto& [shard, replica] : replicas_) {
+      if (replica.is_deposed != is_deposed || replica.state->catalog.get_version() <= version) {
+        continue;
+      }
+      DefinitionMap later = replica.list_current_definitions();
+      warnings_.push_back(fmt::format(
+          "the replica of site {} has DDL that no other site has, which is {}: {}", shard,
+          is_deposed ? "ignored, because a later leader may have discarded it" : "applied",
+          fmt::join(list_differences(definitions, later), ", ")));
+      if (!is_deposed) {
+        definitions = std::move(later);
+        version = replica.state->catalog.get_version();
+        later_catalog_ = &replica.state->catalog;
+      }
     }
   }
-  return warnings_;
+  return definitions;
 }
 
 Timestamp ReplicaSource::get_timestamp(ShardId shard) const {
@@ -131,7 +251,28 @@ std::optional<Timestamp> ReplicaSource::find_commit(const state::AttemptId& slot
   return std::nullopt;
 }
 
+std::vector<TransactionId> ReplicaSource::list_unconfirmed_commits(
+    const CommitIndex& survivors) const {
+  std::vector<TransactionId> transactions;
+  for (const auto& [shard, replica] : replicas_) {
+    for (const auto& [slot, transaction] : replica.unconfirmed_commits) {
+      // A participant's record of a commit is true.
+      const auto is_at_participant = [&, home = shard, id = slot](const auto& entry) {
+        return entry.first != home && entry.second.ledger.find_commit(id);
+      };
+      if (!survivors.find_commit(slot) && std::ranges::none_of(replicas_, is_at_participant)) {
+        transactions.push_back(transaction);
+      }
+    }
+  }
+  std::ranges::sort(transactions);
+  return transactions;
+}
+
 void ReplicaSource::complete_votes(const OutcomeFinder& find_outcome) {
+  for (auto& [shard, replica] : replicas_) {
+    replica.complete_home_blocks(find_outcome);
+  }
   for (auto& [shard, replica] : replicas_) {
     for (const state::OpenSlots& vote : list_undecided_votes(*replica.state)) {
       for (const state::Slot slot : state::SlotRange(vote.slots)) {
@@ -160,18 +301,86 @@ std::vector<state::CatalogChunk> ReplicaSource::list_catalog_chunks() const {
 void ReplicaSource::visit_rows(const RowVisitor& visit) {
   for (const auto& [shard, replica] : replicas_) {
     const state::RowStore& rows = replica.state->rows;
-    std::vector<program::TableId> tables = replica.state->catalog.get_head().table_ids;
-    tables.push_back(program::kHoldOffsTable);
-    for (const program::TableId table : tables) {
-      const program::Key prefix = program::make_table_prefix(table);
-      rows.visit_range({prefix, program::make_prefix_end(prefix)}, [&](const state::RowEntry& row) {
-        if (!row.get_latest_row().empty()) {
-          visit(replica.state->shard, {state::RowStore::Map::get_key(row), row.get_latest_row()});
+    std::vector<const program::Table*> tables = get_match().get_tables();
+    tables.push_back(get_match().find_table(program::kHoldOffsTable));
+    for (const program::Table* const table : tables) {
+      const program::KeyRange range = program::make_table_range(table->id);
+      rows.visit_range({range.begin, range.end}, [&](const state::RowEntry& row) {
+        const ByteView key = state::RowStore::Map::get_key(row);
+        const ByteView stored = row.get_latest_row();
+        if (stored.empty()) {
+          return true;
         }
+        if (ByteReader(stored).read_varint() <= table->columns.size()) {
+          visit(replica.state->shard, {key, stored});
+          return true;
+        }
+        // The cluster never had the last columns.
+        Row values = decode_bytes<Row>(stored).value();
+        values.resize(table->columns.size());
+        visit(replica.state->shard, {key, encode_bytes(values)});
         return true;
       });
     }
   }
+}
+
+void ReplicaSource::visit_sensors(const std::function<void(Row)>& visit) {
+  for (const auto& [shard, replica] : replicas_) {
+    const state::SensorStore& sensors = replica.state->rows.sensors;
+    for (const auto& [id, stored] : sensors.get_tables()) {
+      const program::Table* const table = get_match().find_table(id);
+      if (table == nullptr) {
+        continue;
+      }
+      const program::KeyRange range = program::make_table_range(id);
+      sensors.visit_range(*stored, {range.begin, range.end}, true,
+                          [&](ByteView /*key*/, const state::Version& latest) {
+                            if (!latest.row.empty()) {
+                              Row sample = program::decode_last_data(*table, latest.row)
+                                               .value_or(decode_bytes<Row>(latest.row).value());
+                              program::resize_row(*table, sample);
+                              visit(backup::make_sensor_row(*table, sample));
+                            }
+                            return true;
+                          });
+    }
+  }
+}
+
+SavedState ReplicaSource::get_saved_state() const {
+  SavedState saved;
+  for (const auto& [shard, replica] : replicas_) {
+    state::ShardState& state = *replica.state;
+    state.episodes.visit_all([&](const state::RowEpisodes& row) {
+      const ByteView sensor = state::EpisodeMap::get_key(row);
+      const program::Table* const table = get_match().find_table(program::get_table_id(sensor));
+      for (const state::Episode& episode : row.episodes) {
+        // An episode without effect can simply start again.
+        if (table != nullptr && episode.progress.may_have_written()) {
+          saved.episodes.push_back(
+              shard::make_episode_row(state, *table, sensor, episode, state.clock.step_offset));
+        }
+      }
+    });
+    state.firings.visit_all([&](const state::Firing& firing) {
+      if (!firing.lineage.is_shadow()) {
+        saved.firings.push_back(shard::make_firing_row(get_site(state.shard), firing));
+      }
+    });
+    for (std::uint64_t sequence = 0; sequence < state.arming.get_last_sequence();) {
+      state::ArmingPage page = state.arming.read_page(sequence);
+      sequence = page.last_sequence;
+      for (program::ArmingChange& change : page.changes) {
+        page.checked_changes.push_back({std::move(change)});
+      }
+      std::ranges::copy_if(page.checked_changes, std::back_inserter(saved.arming_changes),
+                           [&](const program::CheckedChange& checked) {
+                             return get_match().find_rule_name(checked.change.rule) != nullptr;
+                           });
+    }
+  }
+  return saved;
 }
 
 }  // namespace firmdb::recovery

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "recovery/catalog_match.h"
 #include "recovery/commit_index.h"
 #include "state/recovery_steps.h"
 
@@ -16,6 +17,19 @@ struct ClusterView {
   state::CatalogHead catalog;
   /// By lost shard: the latest term of it that any has heard.
   absl::btree_map<ShardId, state::Term> heard_terms;
+  /// The cluster file's.
+  std::string name;
+  /// Returns the definitions of `catalog`, or of a later version.
+  std::function<DefinitionMap()> fetch_definitions;
+};
+
+/// What a source has of the lost shards besides their rows and sensors.
+struct SavedState {
+  /// Rows of protocol::kEpisodeTable.
+  std::vector<Row> episodes;
+  /// Rows of protocol::kStepTable, for the firings that had no outcome.
+  std::vector<Row> firings;
+  std::vector<program::CheckedChange> arming_changes;
 };
 
 class RowSource {
@@ -48,6 +62,14 @@ class RowSource {
       const state::AttemptId& /*slot*/) const {
     return std::nullopt;
   }
+  /// True if its rows can include a commit for which find_commit() returns nullopt.
+  [[nodiscard]] virtual bool has_unproven_commits() const { return false; }
+  /// After complete_votes(): the commits that it includes, although only the end of a leader's log
+  /// has them. `survivors` are the other shards' ledgers.
+  [[nodiscard]] virtual std::vector<TransactionId> list_unconfirmed_commits(
+      const CommitIndex& /*survivors*/) const {
+    return {};
+  }
   /// Applies the writes of the undecided votes that have committed. Call it once.
   virtual void complete_votes(const OutcomeFinder& /*find_outcome*/) {}
 
@@ -55,6 +77,22 @@ class RowSource {
   [[nodiscard]] virtual std::vector<state::CatalogChunk> list_catalog_chunks() const { return {}; }
   /// Visits the durable rows and hold-offs of the lost shards.
   virtual void visit_rows(const RowVisitor& /*visit*/) {}
+  [[nodiscard]] virtual bool has_sensors() const { return false; }
+  /// Visits the backup::make_sensor_row() of each of their sensors.
+  virtual void visit_sensors(const std::function<void(Row)>& /*visit*/) {}
+  /// Call it after complete_votes().
+  [[nodiscard]] virtual SavedState get_saved_state() const { return {}; }
+
+  /// Set by attach_cluster().
+  [[nodiscard]] const CatalogMatch& get_match() const { return match_; }
+
+ protected:
+  /// Sets get_match(). Returns a warning for each table among `current_ids` that is not loaded.
+  std::vector<std::string> match_catalog(const DefinitionMap& source, const DefinitionMap& cluster,
+                                         std::span<const program::TableId> current_ids);
+
+ private:
+  CatalogMatch match_;
 };
 
 }  // namespace firmdb::recovery

@@ -79,6 +79,28 @@ ShardSteps Settlement::decide_slots() {
   return steps;
 }
 
+ShardSteps Settlement::separate_discards(ShardSteps steps) const {
+  ShardSteps discards;
+  for (auto& [shard, step] : steps) {
+    if (!source_.has_unproven_commits() || surveys_.at(shard).version.active < kClusterVersion8) {
+      continue;
+    }
+    state::DiscardStep discard;
+    std::erase_if(std::get<state::SettleStep>(step).outcomes,
+                  [&, home = shard](const state::ResolveRecord& outcome) {
+                    const bool is_discarded =
+                        outcome.block.home == home && !outcome.commit_timestamp;
+                    if (is_discarded) {
+                      discard.slots.push_back({outcome.block, outcome.slots});
+                    }
+                    return is_discarded;
+                  });
+    discards.emplace_back(shard, std::move(discard));
+  }
+  std::ranges::move(discards, std::back_inserter(steps));
+  return steps;
+}
+
 absl::btree_map<state::BlockId, state::SlotMask> Settlement::list_open_slots() const {
   absl::btree_map<state::BlockId, state::SlotMask> slots;
   for (const auto& [shard, survey] : surveys_) {
@@ -97,7 +119,7 @@ void Settlement::settle_slots() {
           return needs_command(open.header);
         });
       })) {
-    caller_.run_steps(decide_slots());
+    caller_.run_steps(separate_discards(decide_slots()));
   }
   for (int poll_count = 0;; ++poll_count) {
     surveys_ = caller_.run_step(survivors_, state::SurveyStep{});

@@ -24,6 +24,8 @@ class Settlement {
   [[nodiscard]] bool needs_command(const state::BlockHeader& header) const;
   /// Reads the ledgers, and returns a SettleStep for each survivor that needs one.
   ShardSteps decide_slots();
+  /// Replaces the aborts at a home by a DiscardStep, if the source may have their writes.
+  [[nodiscard]] ShardSteps separate_discards(ShardSteps steps) const;
   [[nodiscard]] std::optional<Timestamp> find_outcome(const state::AttemptId& slot) const;
   [[nodiscard]] bool is_open(ShardId shard, const state::AttemptId& slot) const;
   /// The open slots at any survivor, by block.

@@ -3,13 +3,24 @@
 #include <absl/algorithm/container.h>
 
 namespace firmdb::recovery {
+namespace {
+
+ShardSteps repeat_step(std::span<const ShardId> shards, const Step& step) {
+  ShardSteps steps;
+  for (const ShardId shard : shards) {
+    steps.emplace_back(shard, step);
+  }
+  return steps;
+}
+
+}  // namespace
 
 template <typename Reply>
 std::vector<Reply> ShardCaller::call_shards(const ShardSteps& steps) {
   std::vector<Environment::Call> calls;
   for (const auto& [shard, step] : steps) {
     request_.step = step;
-    calls.push_back({shard, encode_bytes(request_)});
+    calls.emplace_back(shard, encode_bytes(request_));
   }
   std::vector<Reply> replies;
   for (const Result<Bytes>& result : environment_.run_calls(std::move(calls))) {
@@ -43,11 +54,12 @@ Surveys ShardCaller::run_steps(const ShardSteps& steps) {
 }
 
 Surveys ShardCaller::run_step(std::span<const ShardId> shards, const Step& step) {
-  ShardSteps steps;
-  for (const ShardId shard : shards) {
-    steps.emplace_back(shard, step);
-  }
-  return run_steps(steps);
+  return run_steps(repeat_step(shards, step));
+}
+
+std::vector<state::ShardDetails> ShardCaller::fetch_details(std::span<const ShardId> shards,
+                                                            const Step& step) {
+  return call_shards<state::ShardDetails>(repeat_step(shards, step));
 }
 
 CommitIndex ShardCaller::read_ledgers(std::span<const ShardId> owners,

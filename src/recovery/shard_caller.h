@@ -12,15 +12,15 @@ namespace firmdb::recovery {
 /// The command's I/O, which the simulator replaces.
 class Environment {
  public:
-  struct Call {
-    ShardId shard{};
-    Bytes request;
-  };
+  /// A shard, and an encoded state::RecoveryRequest.
+  using Call = std::pair<ShardId, Bytes>;
 
   virtual ~Environment() = default;
 
   /// Makes the calls of Client::run_recovery_step() in parallel.
   virtual std::vector<Result<Bytes>> run_calls(std::vector<Call> calls) = 0;
+  /// Client::fetch_catalog() of a client whose home is `site`.
+  virtual Result<CatalogSnapshot> fetch_catalog(SiteId site) = 0;
   virtual void sleep_for(Duration duration) = 0;
   virtual void print_progress(std::string_view line) = 0;
 };
@@ -43,6 +43,8 @@ class ShardCaller {
 
   Surveys run_steps(const ShardSteps& steps);
   Surveys run_step(std::span<const ShardId> shards, const Step& step);
+  /// `step` is a DetailStep or a ClaimStep. The result is in the order of `shards`.
+  std::vector<state::ShardDetails> fetch_details(std::span<const ShardId> shards, const Step& step);
   /// Returns what the ledgers of `owners` have of `peers` and of themselves.
   CommitIndex read_ledgers(std::span<const ShardId> owners, std::span<const ShardId> peers);
 

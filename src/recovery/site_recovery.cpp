@@ -2,8 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "client/definitions.h"
 #include "recovery/recovery_plan.h"
 #include "recovery/settlement.h"
+#include "recovery/state_loader.h"
 
 namespace firmdb::recovery {
 namespace {
@@ -30,10 +32,12 @@ class SiteRecovery {
     check_lost_sites(options_);
     survey_survivors();
     ClusterView cluster = make_cluster_view(options_, lost_shards_, surveys_);
+    cluster.fetch_definitions = [this] { return fetch_definitions(); };
     // A site that is heard is either not lost, or already recovered.
     if (!options_.is_dry_run || find_heard_shard(surveys_)) {
       successors_ = caller_.run_step(lost_shards_, state::SurveyStep{});
-      fences_ = plan_fences(cluster, surveys_, successors_, source_.describe_source());
+      fences_ = plan_fences(cluster, surveys_, successors_, source_.describe_source(),
+                            fetch_claimed_generation());
       caller_.set_fence(fences_.front().generation, fences_.front().digest);
     }
     // Invariant: a repeated command derives the same rows, although the successors are heard.
@@ -48,10 +52,11 @@ class SiteRecovery {
       }
       adopt_successors();
     }
-    report_losses();
+    SavedStateLoader saved_state = report_losses();
     if (!options_.is_dry_run) {
       copy_catalog();
       load_rows();
+      saved_state.load_state(caller_, list_loading_shards());
       caller_.run_step(lost_shards_, state::AdmissionRecord{});
       check_fences(caller_.run_step(survivors_, state::SurveyStep{}));
       print_progress("Site {} serves again.", fmt::join(options_.lost_sites, ", "));
@@ -83,12 +88,68 @@ class SiteRecovery {
     return std::nullopt;
   }
 
-  void report_losses() {
+  [[nodiscard]] state::VersionRecord get_version() const { return make_adoption(surveys_).version; }
+
+  DefinitionMap fetch_definitions() {
+    const auto& [donor, survey] = *std::ranges::max_element(
+        surveys_, {}, [](const auto& entry) { return entry.second.catalog.version; });
+    // Another shard of the site may answer.
+    for (int poll_count = 0; poll_count < kMaxSilencePollCount; ++poll_count) {
+      Result<CatalogSnapshot> result = environment_.fetch_catalog(get_site(donor));
+      if (auto* const catalog = std::get_if<CatalogSnapshot>(&result); catalog == nullptr) {
+        throw std::runtime_error(fmt::format("site {} does not return its definitions: {}", donor,
+                                             std::get<Error>(result).message));
+      } else if (catalog->version >= survey.catalog.version) {
+        return index_definitions(client::to_catalog_source(std::move(*catalog)).definitions);
+      }
+      environment_.sleep_for(kPollInterval);
+    }
+    throw std::runtime_error(fmt::format(
+        "the shards of site {} have different definitions: repeat this", get_site(donor)));
+  }
+
+  /// Returns 0 unless there is a fence to continue with, for successors that are not adopted.
+  state::Generation fetch_claimed_generation() {
+    state::Generation generation = 0;
+    const bool is_fenced = std::ranges::any_of(surveys_, [&](const auto& entry) {
+      return entry.second.recovery.get_generation(lost_shards_.front()) != 0;
+    });
+    if (is_fenced && get_version().active >= kClusterVersion8 && !find_recovery_timestamp()) {
+      for (const state::ShardDetails& details :
+           caller_.fetch_details(lost_shards_, state::DetailStep{})) {
+        generation = std::max(generation, details.claim.generation);
+      }
+    }
+    return generation;
+  }
+
+  // Invariant: a command that was delayed after its surveys fences no site that has been adopted.
+  void claim_successors() {
+    const state::ClaimStep step{{fences_.front().generation, fences_.front().digest},
+                                get_version()};
+    if (step.version.active < kClusterVersion8) {
+      return;
+    }
+    for (const state::ShardDetails& details : caller_.fetch_details(lost_shards_, step)) {
+      if (details.claim != step.claim) {
+        throw std::runtime_error("another recovery is in progress at the new nodes");
+      }
+    }
+  }
+
+  SavedStateLoader report_losses() {
     const std::optional<Timestamp> recovered_at = find_recovery_timestamp();
     Settlement settlement(environment_, caller_, lost_shards_, surveys_, source_);
     LossReport report = settlement.make_report(recovered_at);
     report.warnings = warnings_;
+    const ClusterVersion version = get_version().active;
+    SavedStateLoader saved_state(source_, version, report);
+    // After an admission, the handoffs are the successor's.
+    if (version >= kClusterVersion8 && (!recovered_at || !list_loading_shards().empty())) {
+      list_handoffs(caller_.fetch_details(survivors_, state::DetailStep{}), report);
+    }
     options_.on_report(report);
+    return saved_state;
   }
 
   /// `surveys` must have the fences of this recovery.
@@ -107,6 +168,7 @@ class SiteRecovery {
 
   void fence_and_settle() {
     print_progress("Fencing the lost site at {} shards.", survivors_.size());
+    claim_successors();
     check_fences(caller_.run_step(survivors_, state::ShardFenceRecord{fences_}));
     print_progress("Settling its transactions.");
     Settlement(environment_, caller_, lost_shards_,

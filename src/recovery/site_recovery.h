@@ -20,6 +20,8 @@ struct RecoveryOptions {
   bool allows_minority = false;
   /// Receives the report before the sites serve.
   std::function<void(const LossReport&)> on_report;
+  /// The cluster file's.
+  std::string cluster_name;
 };
 
 void recover_sites(Environment& environment, const RecoveryOptions& options, RowSource& source);

@@ -118,6 +118,11 @@ bool EpisodeTracker::awaits_reset(const state::Episode& episode, const RowEvent&
   if (rule == nullptr || !rule->is_enabled || rule->table != event.table.id) {
     return false;
   }
+  if (episode.restored_at != WallTime() && rule->uses_previous_sample &&
+      cells_[event.table.columns.size() + event.table.time_column].is_null()) {
+    // A backup before format 4 has no OLD row.
+    return true;
+  }
   if (!rule->code->inputs) {
     return !program::is_reset_due(*rule, cells_.data());
   }
@@ -182,7 +187,8 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
 
 void EpisodeTracker::end_episodes(ByteView key, WallTime time) {
   if (const state::RowEpisodes* row = view_.find_episodes(key)) {
-    const bool has_reported = context_.state.rows.sensors.find_latest(key).timestamp != Timestamp{};
+    const bool has_reported =
+        context_.state.rows.sensors.find_latest(key).timestamp > state::kRestoredSampleVersion;
     for (const state::Episode& episode : std::vector(row->episodes.begin(), row->episodes.end())) {
       // An episode from a backup precedes its sensor's first sample.
       if (episode.started_at > time && (has_reported || episode.restored_at == WallTime())) {
@@ -600,7 +606,7 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
                                                      txn::FiringOrigin& origin) const {
   const std::string name = fmt::format(
       "{} for {}", rule.name, program::format_key(event.table, context_.get_site(), event.key));
-  const WallTime started_at = episode != nullptr ? episode->started_at : event.time;
+  const WallTime started_at = episode != nullptr ? episode->get_original_start() : event.time;
   program::HoldOff hold_off{context_.get_site(), name,
                             fmt::format("{} since {}", name, program::format_timestamp(started_at)),
                             origin.event_time + rule.hold_off};
@@ -691,8 +697,9 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
     return;
   }
   Row row = *program::decode_last_data(*table, latest.row);
-  const RowEvent event{catalog,    *table,          program::RuleEvent::kReading, key, row,
-                       sampled_at, latest.timestamp};
+  const RowEvent event{
+      catalog, *table,    program::RuleEvent::kReading, key, row, sampled_at, latest.timestamp,
+      false,   sampled_at};
   if (needs_sample_history(event)) {
     if (auto history = find_sample_history(context_.state.rows, *table, key, row,
                                            context_.node.get_steady_time())) {

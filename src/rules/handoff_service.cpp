@@ -1,6 +1,7 @@
 #include "rules/handoff_service.h"
 
 #include "rules/expected_firing_monitor.h"
+#include "rules/lost_firing.h"
 #include "state/firing_id.h"
 
 namespace firmdb::rules {
@@ -196,8 +197,7 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
     return;
   }
   if (firing.handoff_sequence < context_.state.get_first_handoff_sequence(source)) [[unlikely]] {
-    // Invariant (P4): it may have run at a lost predecessor, so it must not run again.
-    context_.send_completion(source, site::HandoffLogged{firing.id, state::FiringResult::kFailed});
+    cancel_lost_handoff(source, firing);
     return;
   }
   // Invariant: a home raises a firing's fences before the firing reads its rows.
@@ -225,6 +225,19 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
   context_.log.run_after(
       {.entry_count = context_.log.get_appended_entry_count()},
       [this, source, id, demand = message.demand] { confirm_handoff(source, id, demand); });
+}
+
+// Invariant (P4): it may have run at a lost predecessor, so neither it nor a retry of its key runs.
+void HandoffService::cancel_lost_handoff(ShardId source, const state::Firing& firing) {
+  if (!lost_handoffs_.insert(firing.id).second) {
+    return;
+  }
+  cancel_lost_firing(context_, {firing.decode_info()});
+  context_.log.run_after(
+      {.entry_count = context_.log.get_appended_entry_count()}, [this, source, id = firing.id] {
+        lost_handoffs_.erase(id);
+        context_.send_completion(source, site::HandoffLogged{id, state::FiringResult::kWritten});
+      });
 }
 
 void HandoffService::impose_on_family(HandedFamilies::Family& family, const state::Demand& demand) {

@@ -63,6 +63,7 @@ class HandoffService {
   void send_firing(const state::Firing& firing);
   void start_handoff(const state::Firing& firing);
   void handle_timer(const TransactionId& id);
+  void cancel_lost_handoff(ShardId source, const state::Firing& firing);
   void impose_on_family(HandedFamilies::Family& family, const state::Demand& demand);
   void confirm_handoff(ShardId source, const TransactionId& id, const state::Demand& demand);
   /// Reports on a firing that was handed to this site, and of which no member is running.
@@ -80,6 +81,8 @@ class HandoffService {
   /// Covers the latest result of a firing that had an unknown one.
   site::Barrier late_result_;
   HandedFamilies incoming_;
+  /// The handoffs to a predecessor whose outcomes are being logged.
+  absl::flat_hash_set<TransactionId> lost_handoffs_;
   OverdueHandoffMonitor overdue_handoffs_{context_};
   /// The roots from other sites whose child of this criticality needs a retry, which waits for the
   /// other members.

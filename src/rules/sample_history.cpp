@@ -32,7 +32,8 @@ std::optional<WallTime> find_last_data_time(const program::Table& table,
                                             const state::Version& latest,
                                             const site::StepTracker& steps) {
   const ByteView stored = latest.row;
-  if (stored.empty()) {
+  // The time since a restored sample is no silence of its sensor.
+  if (stored.empty() || latest.timestamp == state::kRestoredSampleVersion) {
     return std::nullopt;
   }
   if (!program::is_missing_sample(table, stored)) [[likely]] {

@@ -15,6 +15,8 @@ constexpr std::size_t kRowsPerStep = 128;
 constexpr Duration kMinExpiryInterval = std::chrono::milliseconds(10);
 /// Bounds the lifetime of a timer that an earlier one has replaced.
 constexpr Duration kMaxTimerDelay = std::chrono::seconds(10);
+/// The time that a feed has to reconnect after a restore or a recovery, before its sensors expire.
+constexpr Duration kRestoredSensorDelay = std::chrono::seconds(60);
 
 /// Recurring expiry events take at most one in this many of the credits, after a burst.
 constexpr int kRecurrenceShareDivisor = 4;
@@ -182,7 +184,9 @@ void TimeRules::watch_stored_readings() {
       range.begin = key;
       return false;
     }
-    if (is_expired_early(table, latest)) {
+    if (latest.timestamp == state::kRestoredSampleVersion) {
+      schedule_event(key, context_.node.now.monotonic + table.valid_for + kRestoredSensorDelay);
+    } else if (is_expired_early(table, latest)) {
       schedule_event(key, context_.node.now.monotonic);
     } else if (!latest.row.empty()) {
       watch_reading(table, key, latest.expires_at);

@@ -4,7 +4,6 @@
 
 #include "program/key.h"
 #include "program/rule_set.h"
-#include "program/shard_map.h"
 #include "shard/stream_access.h"
 
 namespace firmdb::shard {
@@ -25,7 +24,8 @@ struct SavedKey {
   bool is_abandoned = false;
 };
 
-/// Its times are site times.
+/// Its times are site times. In format 4, the difference from `started_at` to
+/// state::Episode::get_original_start() follows it, unless that is 0.
 struct SavedEpisode {
   WallTime started_at;
   WallTime last_fired_at;
@@ -40,11 +40,17 @@ struct SavedEpisode {
 struct ScanCursor {
   state::Term term{};
   std::size_t slot = 0;
+  /// The slot's episodes of the lower rules were on the previous page.
+  program::RuleId first_rule = 0;
 };
 
 /// An episode without effect can simply start again.
-bool needs_saving(const program::Rule& rule, const state::Episode& episode) {
-  if (rule.event != program::RuleEvent::kReading || episode.is_pending()) {
+bool needs_saving(const program::Rule& rule, const state::Episode& episode,
+                  ClusterVersion version) {
+  const bool is_of_sensor =
+      rule.event == program::RuleEvent::kReading ||
+      (rule.event == program::RuleEvent::kExpiry && version >= kClusterVersion8);
+  if (!is_of_sensor || episode.is_pending()) {
     return false;
   }
   return episode.progress.may_have_written() ||
@@ -53,11 +59,11 @@ bool needs_saving(const program::Rule& rule, const state::Episode& episode) {
 
 /// No result arrives after a restore. An unknown one counts as a write, and a running one, which is
 /// later than the snapshot, as a failure.
-SavedEpisode save_episode(const state::Episode& episode, const site::StepTracker& steps) {
+SavedEpisode save_episode(const state::Episode& episode, Duration step_offset) {
   const state::EpisodeProgress& progress = episode.progress;
-  SavedEpisode saved{steps.to_site_time(episode.started_at),
-                     steps.to_site_time(episode.last_fired_at),
-                     steps.to_site_time(episode.written_at.value_or(episode.last_fired_at)),
+  SavedEpisode saved{episode.started_at - step_offset,
+                     episode.last_fired_at - step_offset,
+                     episode.written_at.value_or(episode.last_fired_at) - step_offset,
                      episode.kind == state::EpisodeKind::kShadow,
                      progress.root.get_state() >= KeyState::kUnknown,
                      progress.is_from_contingency};
@@ -76,23 +82,28 @@ SavedEpisode save_episode(const state::Episode& episode, const site::StepTracker
   return saved;
 }
 
-state::Episode load_episode(const SavedEpisode& saved, program::RuleId rule,
-                            const program::Table& table, const site::NodeContext& node) {
+state::Episode load_episode(const SavedEpisode& saved, WallTime original_start,
+                            program::RuleId rule, const program::Table& table,
+                            const site::NodeContext& node) {
   const WallTime now = node.get_steady_time();
   const auto to_past_time = [&](WallTime time) {
     return std::min(time, node.now.wall) + node.steps.get_offset();
   };
-  // It precedes every sample that can arrive, whatever the old cluster's clocks were.
+  // The start precedes every sample that can arrive, whatever the old cluster's clocks were.
+  const auto shift = std::chrono::ceil<std::chrono::seconds>(
+      std::max(original_start - (now - table.valid_for), Duration()));
   state::Episode episode{
       .rule = rule,
-      .started_at = std::min(to_past_time(saved.started_at), now - table.valid_for),
+      .started_at = original_start - shift,
       .last_fired_at = to_past_time(saved.last_fired_at),
       .kind = saved.is_shadow ? state::EpisodeKind::kShadow : state::EpisodeKind::kLive,
       .progress = {.root = {.has_written = saved.has_root_written},
                    .has_written = saved.has_root_written,
                    .is_from_contingency = saved.is_from_contingency},
       .written_at = to_past_time(saved.written_at),
-      .restored_at = now};
+      .definition_hash = static_cast<std::uint32_t>(shift.count()),
+      // A sensor is not silent until a sample would have expired.
+      .restored_at = now + table.valid_for};
   state::EpisodeProgress& progress = episode.progress;
   for (const SavedKey& key : saved.keys) {
     state::MemberResults& results = progress.start_key(key.key);
@@ -107,10 +118,29 @@ state::Episode load_episode(const SavedEpisode& saved, program::RuleId rule,
   return episode;
 }
 
-/// Returns nullopt if `row` is malformed, or is not for a rule that the catalog has yet to get.
-std::optional<state::RestoredEpisodeRecord> make_record(const site::LeaderContext& context,
-                                                        const program::Catalog& catalog,
-                                                        const Row& row) {
+}  // namespace
+
+Row make_episode_row(const state::ShardState& state, const program::Table& table, ByteView sensor,
+                     const state::Episode& episode, Duration step_offset) {
+  const SavedEpisode saved = save_episode(episode, step_offset);
+  Bytes encoded = encode_bytes(saved);
+  if (const Duration lead = episode.get_original_start() - saved.started_at;
+      lead != Duration() && state.version.active >= kClusterVersion8) {
+    encoded += encode_bytes(lead);
+  }
+  const SiteId site = get_site(state.shard);
+  Row row{std::int64_t{site}, std::int64_t{episode.rule}, table.name, std::move(encoded)};
+  std::ranges::move(decode_key(table, site, sensor), std::back_inserter(row));
+  return row;
+}
+
+Row make_firing_row(SiteId site, const state::Firing& firing) {
+  return {std::int64_t{site}, to_string(firing.id), firing.description};
+}
+
+std::optional<state::RestoredEpisodeRecord> make_episode_record(const site::LeaderContext& context,
+                                                                const program::Catalog& catalog,
+                                                                const Row& row) {
   if (row.size() < EpisodeColumn::kFirstKeyColumn) {
     return std::nullopt;
   }
@@ -118,10 +148,16 @@ std::optional<state::RestoredEpisodeRecord> make_record(const site::LeaderContex
   const auto* const table_name = std::get_if<std::string>(&row[EpisodeColumn::kTable]);
   const auto* const encoded = std::get_if<std::string>(&row[EpisodeColumn::kState]);
   const program::Table* table = table_name != nullptr ? catalog.find_table(*table_name) : nullptr;
-  const auto saved = encoded != nullptr ? decode_bytes<SavedEpisode>(*encoded) : std::nullopt;
+  ByteReader reader(encoded != nullptr ? ByteView(*encoded) : ByteView());
+  SavedEpisode saved;
+  Duration start_lead{};
+  decode_from(reader, saved);
+  if (!reader.is_at_end()) {
+    decode_from(reader, start_lead);
+  }
   const auto key_values = std::span(row).subspan(EpisodeColumn::kFirstKeyColumn);
-  if (rule == nullptr || *rule < catalog.source.next_id || !std::in_range<program::RuleId>(*rule) ||
-      table == nullptr || table->kind != program::TableKind::kReading || !saved ||
+  if (rule == nullptr || !std::in_range<program::RuleId>(*rule) || table == nullptr ||
+      table->kind != program::TableKind::kReading || reader.has_failed() || !reader.is_at_end() ||
       key_values.size() != table->primary_key.size()) {
     return std::nullopt;
   }
@@ -134,10 +170,10 @@ std::optional<state::RestoredEpisodeRecord> make_record(const site::LeaderContex
     }
   }
   return {{encode_key(*table, cells.data()),
-           load_episode(*saved, static_cast<program::RuleId>(*rule), *table, context.node)}};
+           load_episode(saved, saved.started_at + start_lead, static_cast<program::RuleId>(*rule),
+                        *table, context.node)}};
 }
 
-/// Returns nullopt unless `row` is a well-formed row of protocol::kStepTable.
 std::optional<state::Description> decode_step(const Row& row) {
   const auto* const encoded = row.size() == StepColumn::kCount
                                   ? std::get_if<std::string>(&row[StepColumn::kDescription])
@@ -145,29 +181,6 @@ std::optional<state::Description> decode_step(const Row& row) {
   auto step = encoded != nullptr ? decode_bytes<state::Description>(*encoded) : std::nullopt;
   return step && step->info.criticality <= kMaxCriticality ? step : std::nullopt;
 }
-
-/// The saved cluster's ids mean nothing in this one, so the outcome has a new one.
-void cancel_step(site::LeaderContext& context, txn::FiringFactory& firings,
-                 state::Description step) {
-  const WallTime now = context.node.now.wall;
-  state::Verdict verdict{
-      Status::kAborted,
-      {Reason::kCanceled,
-       fmt::format("step {} was pending during the backup, and does not run after the restore; "
-                   "the saved cluster may have run it",
-                   to_string(step.info.id))},
-      {},
-      now,
-      {.started_at = now}};
-  step.info.id = firings.allocate_id(context.get_shard());
-  step.info.parent.reset();
-  const site::LogWriter::AtomicGroup group(context.log);
-  context.log.append_record(
-      state::Firing{step.info.id, encode_bytes(step), {.descendant_budget = -1}});
-  context.log.append_record(state::FinishRecord{step.info.id, std::move(verdict)});
-}
-
-}  // namespace
 
 void scan_episodes(site::LeaderContext& context, ClientLink& link, const Caller& caller,
                    const protocol::Scan& request) {
@@ -177,9 +190,13 @@ void scan_episodes(site::LeaderContext& context, ClientLink& link, const Caller&
   std::optional<ScanCursor> cursor = request.start_key.empty()
                                          ? ScanCursor{context.term}
                                          : decode_bytes<ScanCursor>(request.start_key);
-  if (!caller.role.is_administrator || !cursor || cursor->term != context.term) {
+  // state::FirstWrites has what the rows' versions have.
+  if (!caller.role.is_administrator || !cursor || cursor->term != context.term ||
+      request.timestamp < context.state.rows.get_oldest_readable()) {
     reply.error = caller.role.is_administrator
-                      ? Error{Reason::kConflict, "the leader changed during the scan of episodes"}
+                      ? Error{Reason::kConflict,
+                              "the leader changed during the scan of episodes, or its timestamp is "
+                              "no longer readable"}
                       : caller.make_denial("take a backup");
     link.send_reply(caller.peer, reply);
     return;
@@ -187,74 +204,52 @@ void scan_episodes(site::LeaderContext& context, ClientLink& link, const Caller&
   const site::StepTracker& steps = context.node.steps;
   const WallTime max_started_at = context.log.to_site_time(request.timestamp);
   std::size_t byte_count = 0;
+  // Not 0 if the page ends within a slot.
+  program::RuleId next_rule = 0;
   const auto add_row = [&](const state::RowEpisodes& episodes) {
     const ByteView sensor = state::EpisodeMap::get_key(episodes);
     const program::Table* table = caller.catalog->find_table(program::get_table_id(sensor));
+    std::vector<const state::Episode*> unsent;
     for (const state::Episode& episode : episodes.episodes) {
+      if (episode.rule >= cursor->first_rule) {
+        unsent.push_back(&episode);
+      }
+    }
+    std::ranges::sort(unsent, {}, &state::Episode::rule);
+    for (const state::Episode* const stored : unsent) {
+      if (byte_count >= kMaxPageBytes) {
+        next_rule = stored->rule;
+        return;
+      }
+      state::Episode episode = *stored;
       const program::Rule* rule = caller.catalog->rules->find_rule(episode.rule);
+      context.state.first_writes.undo_later_writes(sensor, request.timestamp, episode);
       if (table == nullptr || rule == nullptr || rule->table != table->id ||
-          !needs_saving(*rule, episode) ||
+          !needs_saving(*rule, episode, context.state.version.active) ||
           steps.to_site_time(episode.started_at) > max_started_at) {
         continue;
       }
-      Row row{std::int64_t{context.get_site()}, std::int64_t{rule->id}, table->name,
-              encode_bytes(save_episode(episode, steps))};
-      std::ranges::move(decode_key(*table, context.get_site(), sensor), std::back_inserter(row));
+      const Row row = make_episode_row(context.state, *table, sensor, episode, steps.get_offset());
       byte_count += reply.rows.emplace_back(encode_bytes(row)).size();
     }
   };
   const auto add_step = [&](const state::Firing& firing) {
     if (firing.lineage.is_step() && !firing.lineage.is_shadow()) {
-      const Row row{std::int64_t{context.get_site()}, to_string(firing.id), firing.description};
-      byte_count += reply.rows.emplace_back(encode_bytes(row)).size();
+      byte_count +=
+          reply.rows.emplace_back(encode_bytes(make_firing_row(context.get_site(), firing))).size();
     }
   };
   std::size_t slot_count = 0;
   do {
-    cursor->slot = request.table == protocol::kStepTable
-                       ? context.state.firings.visit_unpacked(cursor->slot, add_step)
-                       : context.state.episodes.visit_slots(cursor->slot, 1, add_row);
+    const std::size_t next_slot =
+        request.table == protocol::kStepTable
+            ? context.state.firings.visit_unpacked(cursor->slot, add_step)
+            : context.state.episodes.visit_slots(cursor->slot, 1, add_row);
+    *cursor = {context.term, next_rule != 0 ? cursor->slot : next_slot, next_rule};
   } while (cursor->slot != 0 && ++slot_count < kMaxPageSlotCount && byte_count < kMaxPageBytes);
   context.node.charge_rows(slot_count, 0);
-  reply.next_key = cursor->slot != 0 ? encode_bytes(*cursor) : Bytes();
+  reply.next_key = cursor->slot != 0 || next_rule != 0 ? encode_bytes(*cursor) : Bytes();
   reply.site_count = context.node.get_site_count();
-  send_confirmed_reply(context.log, link, caller.peer, std::move(reply));
-}
-
-void restore_episodes(site::LeaderContext& context, txn::FiringFactory& firings, ClientLink& link,
-                      const Caller& caller, const protocol::RestoreEpisodes& request) {
-  protocol::Acknowledgement reply{request.request_id};
-  std::vector<state::RestoredEpisodeRecord> records;
-  std::vector<state::Description> steps;
-  if (!caller.role.is_administrator) {
-    reply.error = caller.make_denial("restore a backup");
-  }
-  for (std::size_t index = 0; index < request.rows.size() && !reply.error; ++index) {
-    if (auto record = make_record(context, *caller.catalog, request.rows[index])) {
-      records.push_back(std::move(*record));
-    } else if (auto step = decode_step(request.rows[index])) {
-      steps.push_back(std::move(*step));
-    } else {
-      reply.error = {Reason::kInvalidRequest,
-                     "an episode to restore is malformed, or its rule exists already"};
-      records.clear();
-      steps.clear();
-    }
-  }
-  // Every shard of the site receives the rows.
-  const unsigned shard_count = context.node.topology.get_shard_count(context.get_site());
-  for (const state::RestoredEpisodeRecord& record : records) {
-    const program::Table& table = *caller.catalog->find_table(program::get_table_id(record.key));
-    if (program::find_key_shard(table, record.key, shard_count) ==
-        get_shard_index(context.get_shard())) {
-      context.log.append_record(record);
-    }
-  }
-  if (get_shard_index(context.get_shard()) == 0) {
-    for (state::Description& step : steps) {
-      cancel_step(context, firings, std::move(step));
-    }
-  }
   send_confirmed_reply(context.log, link, caller.peer, std::move(reply));
 }
 

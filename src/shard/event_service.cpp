@@ -70,7 +70,7 @@ void describe_event_logs(const state::EventStore& events, protocol::StatusReply&
     add_sample("firmdb_event_log_events", {label}, ring.get_event_count());
     add_sample("firmdb_event_log_bytes", {label}, ring.get_byte_count());
     add_sample("firmdb_event_log_evictions_total", {label, {"cause", "age"}},
-               totals.evicted_by_age_count);
+               totals.evicted_by_age_count % state::kEventGenerationStep);
     add_sample("firmdb_event_log_evictions_total", {label, {"cause", "size"}},
                totals.evicted_by_size_count);
     add_sample("firmdb_event_log_evicted_findings_total", {label}, totals.evicted_finding_count);

@@ -1,9 +1,9 @@
 // Routes client requests, and holds those that wait for a compilation or a log write.
 #include <boost/hana/functional/overload.hpp>
 
-#include "shard/episode_backup.h"
 #include "shard/history_check.h"
 #include "shard/leader.h"
+#include "shard/state_restore.h"
 #include "txn/commit_timing.h"
 
 namespace firmdb::shard {

@@ -1,10 +1,8 @@
 #include "shard/outcome_service.h"
 
 #include "base/timestamp.h"
-#include "program/key.h"
-#include "program/rule_index.h"
-#include "program/rule_set.h"
 #include "shard/id_fence.h"
+#include "shard/state_restore.h"
 #include "shard/stream_access.h"
 
 namespace firmdb::shard {
@@ -14,27 +12,6 @@ namespace {
 bool is_fenced(const site::LeaderContext& context, const TransactionId& id) {
   const std::string* role = context.state.outcomes.client_roles.find(id.get_client_deadline(), id);
   return role != nullptr && role->empty();
-}
-
-/// The restored rows have the effects of the timers' firings in the period of the backup. A restore
-/// creates the timer rules disabled.
-void skip_timer_periods(site::LeaderContext& context, const program::Catalog& catalog,
-                        WallTime backup_time) {
-  const program::Key key = program::make_table_prefix(program::kTimerTable);
-  program::RuleIndex index;
-  for (const program::Rule* rule : catalog.rules->list_rules()) {
-    if (rule->event == program::RuleEvent::kTimer && !rule->is_enabled) {
-      index.add_rule(*rule);
-    }
-  }
-  // Episodes of the other sites' rules would slow every timer event here.
-  const std::array cells{program::to_datum(Value(std::int64_t{context.get_site()})),
-                         program::to_datum(Value(backup_time))};
-  std::vector<const program::Rule*> rules;
-  index.find_candidates(program::RuleEvent::kTimer, cells.data(), rules);
-  for (const program::Rule* rule : rules) {
-    context.log.append_record(state::EpisodeRecord{key, rule->id, backup_time});
-  }
 }
 
 }  // namespace
@@ -141,7 +118,11 @@ void OutcomeService::handle_mark_restored(const Caller& caller,
     const WallTime backup_time = to_time(request.backup_timestamp);
     context_.log.append_record(
         state::RestoreRecord{std::max(context_.node.get_steady_time(), backup_time + kMaxTimeout)});
-    skip_timer_periods(context_, *caller.catalog, std::min(backup_time, context_.node.now.wall));
+    // The restored rows have the effects of the timers' firings in the period of the backup. A
+    // restore creates the timer rules disabled.
+    skip_timer_periods(context_, *caller.catalog, std::min(backup_time, context_.node.now.wall),
+                       false);
+    discard_histories(context_, *caller.catalog);
   } else {
     reply.error = caller.make_denial("restore a backup");
   }

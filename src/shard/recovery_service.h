@@ -39,7 +39,15 @@ class RecoveryService {
  private:
   [[nodiscard]] bool is_empty() const;
   void run_step(const state::RecoveryRequest& request);
+  void claim_shard(const state::ClaimStep& step);
+  void adopt_shard(const state::AdoptionRecord& record);
+  void restore_state(const state::RestoreStep& step);
+  void admit_shard();
+  /// True if this shard is the home of `block`, and has lost both of its witnesses.
+  [[nodiscard]] bool has_lost_witnesses(const state::HomeBlock* block) const;
   void settle_slots(const state::ResolveRecord& outcome);
+  void discard_slots(const state::BlockSlots& slots, std::span<const ShardId> lost_shards);
+  [[nodiscard]] state::ShardDetails make_details(std::span<const ShardId> lost_shards) const;
   [[nodiscard]] state::ShardSurvey make_survey(std::span<const ShardId> lost_shards) const;
 
   Dependencies parts_;

@@ -33,7 +33,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void begin_shutdown() override { replica_.begin_shutdown(); }
 
   // shard_recovery.cpp
-  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) const override;
+  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) override;
   void handle_fence_notice(ShardId sender, ByteView notice, Instant now) override;
 
   // shard_status.cpp
@@ -112,6 +112,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   // shard_recovery.cpp
   void adopt_fences();
+  void describe_predecessor_call(std::vector<std::string>& warnings) const;
   [[nodiscard]] bool is_later_generation(ShardId shard, state::PeerIdentity identity) const;
   [[nodiscard]] bool is_same_shard(ShardId shard, state::PeerIdentity identity) const;
   /// Returns false, and has no effect, unless `report` names a later generation of this shard.
@@ -223,6 +224,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool is_rollback_suspected_ = false;
   /// The latest report of a later generation. A new `leader_` handles it before any request.
   std::optional<FenceReport> fence_report_;
+  /// The last call of encode_fence_notice() for a recovered shard.
+  std::optional<std::pair<ShardId, MonotonicTime>> predecessor_call_;
   /// The run for which `leader_` has appended an acceptance.
   std::optional<state::RunId> accepted_run_;
   /// What `leader_` announces while the log of an earlier format has no branch, or 0.

@@ -71,7 +71,7 @@ class Shard : public Actor {
   virtual void begin_shutdown() = 0;
   /// What a node of `shard` must learn although it gets no session: the generation that a recovery
   /// has given that shard. Empty if it has none.
-  [[nodiscard]] virtual Bytes encode_fence_notice(ShardId shard) const = 0;
+  [[nodiscard]] virtual Bytes encode_fence_notice(ShardId shard) = 0;
   /// `notice` is the authenticated result of encode_fence_notice() at a node of `sender`.
   virtual void handle_fence_notice(ShardId sender, ByteView notice, Instant now) = 0;
 

@@ -17,10 +17,24 @@ bool ReplicatedShard::is_same_shard(ShardId shard, state::PeerIdentity identity)
   return known == 0 || known == state::to_incarnation(identity);
 }
 
-Bytes ReplicatedShard::encode_fence_notice(ShardId shard) const {
-  return shard != node_.id.get_shard() && state_->recovery.get_generation(shard) != 0
-             ? encode_bytes(router_.get_identity(shard))
-             : Bytes();
+Bytes ReplicatedShard::encode_fence_notice(ShardId shard) {
+  if (shard == node_.id.get_shard() || state_->recovery.get_generation(shard) == 0) {
+    return {};
+  }
+  predecessor_call_ = {shard, node_.now.monotonic};
+  return encode_bytes(router_.get_identity(shard));
+}
+
+void ReplicatedShard::describe_predecessor_call(std::vector<std::string>& warnings) const {
+  constexpr Duration kWarningDuration = std::chrono::minutes(10);
+  if (predecessor_call_ && node_.now.monotonic < predecessor_call_->second + kWarningDuration) {
+    warnings.push_back(fmt::format(
+        "a node of site {} has called from an unlisted address since that site's recovery: if it "
+        "is "
+        "an old one, it may have acknowledged commits that the cluster lacks, so keep its "
+        "directory",
+        predecessor_call_->first));
+  }
 }
 
 void ReplicatedShard::handle_fence_notice(ShardId sender, ByteView notice, Instant now) {
@@ -91,10 +105,12 @@ void ReplicatedShard::handle_recovery_step(PeerId peer, const Login& login,
     return refuse(Reason::kInvalidRequest, "the recovery step is malformed");
   }
   std::optional<std::string> refusal = leader_->get_recovery().find_refusal(*request);
-  if (const auto* adoption = std::get_if<state::AdoptionRecord>(&request->step);
-      adoption != nullptr && !refusal) {
+  const auto* const adoption = std::get_if<state::AdoptionRecord>(&request->step);
+  const auto* const claim = std::get_if<state::ClaimStep>(&request->step);
+  if ((adoption != nullptr || claim != nullptr) && !refusal) {
     refusal = versions_.find_refusal(
-        {.version = adoption->version.accepted, .site_count = node_.get_site_count()},
+        {.version = (adoption != nullptr ? adoption->version : claim->version).accepted,
+         .site_count = node_.get_site_count()},
         state_->version, node_.voters);
   }
   if (refusal) {

@@ -109,6 +109,7 @@ protocol::StatusReply ReplicatedShard::get_status() const {
                                .layout_digest = configured_layout_.digest,
                                .catalog_site = state_->catalog.get_head().writer.site};
   describe_exclusion(*state_, status);
+  describe_predecessor_call(status.warnings);
   if (takeover_) {
     takeover_->append_warnings(node_.id.get_shard(), status.warnings);
   }

@@ -44,21 +44,28 @@ std::optional<std::size_t> StateLoader::apply_entry(state::ShardState& state, By
 std::unique_ptr<state::ShardState> replay_stored_data(ShardId shard, const EngineOptions& options,
                                                       const replication::StoredData& data) {
   auto state = std::make_unique<state::ShardState>(shard, options);
+  return replay_stored_data(*state, data, [] {}) ? std::move(state) : nullptr;
+}
+
+bool replay_stored_data(state::ShardState& state, const replication::StoredData& data,
+                        const std::function<void()>& on_change) {
   StateLoader loader;
   bool is_decoded = true;
   data.read_checkpoint_chunks(
-      [&](ByteView chunk) { is_decoded = is_decoded && loader.restore_chunk(*state, chunk); });
+      [&](ByteView chunk) { is_decoded = is_decoded && loader.restore_chunk(state, chunk); });
   if (!is_decoded) {
-    return nullptr;
+    return false;
   }
-  loader.finish_restore(*state);
+  loader.finish_restore(state);
+  on_change();
   data.read_entries([&](ByteView entry) {
-    is_decoded = is_decoded && loader.apply_entry(*state, entry).has_value();
+    is_decoded = is_decoded && loader.apply_entry(state, entry).has_value();
+    on_change();
   });
-  if (lacks_incarnation(*state)) {
-    state->incarnations.apply_record({shard, state::kUpgradedIncarnation});
+  if (lacks_incarnation(state)) {
+    state.incarnations.apply_record({state.shard, state::kUpgradedIncarnation});
   }
-  return is_decoded ? std::move(state) : nullptr;
+  return is_decoded;
 }
 
 state::Incarnation verify_old_data(ShardId shard, const EngineOptions& options,

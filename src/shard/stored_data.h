@@ -28,6 +28,10 @@ class StateLoader {
 /// that its first leader would log.
 std::unique_ptr<state::ShardState> replay_stored_data(ShardId shard, const EngineOptions& options,
                                                       const replication::StoredData& data);
+/// The same into a new `state`. Calls `on_change` after the checkpoint and after each entry.
+/// Returns false if `data` has an unknown record.
+[[nodiscard]] bool replay_stored_data(state::ShardState& state, const replication::StoredData& data,
+                                      const std::function<void()>& on_change);
 
 /// Replays `data` of an earlier format and compiles its catalog. Throws std::runtime_error if this
 /// build could not serve it. Returns the incarnation of `shard` that it has or will get, or 0.

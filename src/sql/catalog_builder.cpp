@@ -129,7 +129,8 @@ class CatalogBuilder {
 
   void add_table(const Definition& definition) {
     if (unchanged_ids_.contains(definition.id) &&
-        inheritance_.catalog->find_table(definition.id) != nullptr) {
+        inheritance_.catalog->find_table(definition.id) != nullptr &&
+        inheritance_.catalog->find_table(definition.id)->name == definition.name) {
       index_table(*catalog_.tables.emplace_back(
           *std::ranges::lower_bound(inheritance_.catalog->tables, definition.id, {}, &Table::id)));
       return;

@@ -45,6 +45,7 @@ class CatalogEditor {
   }
 
   void restore_definition(const Definition& definition) {
+    definitions_.release_system_name(definition);
     if (definition.kind == DefinitionKind::kRule) {
       load_rule(catalog_.rules->find_rule(definition.name));
     } else if (definitions_.find_definition(definition.kind, definition.name) != nullptr) {

@@ -6,12 +6,30 @@ namespace firmdb::sql {
 
 using program::Definition;
 
+constexpr const char* kSystemSuffix = "_system";
+
 DefinitionSet::DefinitionSet(const program::CatalogSource& source) : next_id_(source.next_id) {
   for (const Definition& definition : list_system_tables()) {
     insert_definition(definition);
   }
   for (const Definition& definition : source.definitions) {
+    release_system_name(definition);
     insert_definition(definition);
+  }
+}
+
+void DefinitionSet::rename_table(Definition& table, std::string name) {
+  names_.erase(std::pair(Kind::kTable, table.name));
+  table.name = std::move(name);
+  if (!names_.emplace(std::pair(Kind::kTable, table.name), &table).second) {
+    throw_error(0, "definition {} has a duplicate name or id {}", table.name, table.id);
+  }
+}
+
+void DefinitionSet::release_system_name(const Definition& stored) {
+  if (Definition* const table = find_definition(stored.kind, stored.name);
+      table != nullptr && table->id < program::kFirstDefinitionId) {
+    rename_table(*table, table->name + kSystemSuffix);
   }
 }
 
@@ -62,7 +80,12 @@ Definition& DefinitionSet::put_definition(Kind kind, const std::string& name, st
 
 void DefinitionSet::erase_definition(Kind kind, const std::string& name) {
   if (const auto entry = names_.extract(std::pair(kind, name))) {
+    const std::string released_name = entry.key().second;
     definitions_.erase(definitions_.find(entry.mapped()->id));
+    if (Definition* const table = find_definition(kind, released_name + kSystemSuffix);
+        table != nullptr && table->id < program::kFirstDefinitionId) {
+      rename_table(*table, released_name);
+    }
   }
 }
 

@@ -26,6 +26,9 @@ class DefinitionSet {
   /// In id order.
   [[nodiscard]] std::vector<const Definition*> list_definitions(Kind kind) const;
 
+  /// An earlier release may have `stored` a table under a later system table's name. That system
+  /// table has the suffix `_system` until the other is erased.
+  void release_system_name(const Definition& stored);
   /// Keeps the definition's id. Throws like the constructor.
   void insert_definition(const Definition& definition);
   /// Adds a definition, or replaces the text of an existing one.
@@ -36,6 +39,8 @@ class DefinitionSet {
   [[nodiscard]] program::CatalogSource to_source(program::CatalogVersion version) const;
 
  private:
+  void rename_table(Definition& table, std::string name);
+
   std::uint32_t next_id_;
   std::map<std::uint32_t, Definition> definitions_;
   absl::flat_hash_map<std::pair<Kind, std::string>, Definition*> names_;

@@ -48,7 +48,8 @@ void CommitLedger::add_outcome(const BlockSlots& slots, Timestamp timestamp, Led
   append_entry(slots.block.home, {slots.block, slots.slots, timestamp, kind});
 }
 
-void CommitLedger::add_home_commit(const HomeBlock& block, SlotMask slots, Timestamp timestamp) {
+void CommitLedger::add_home_commit(const HomeBlock& block, SlotMask slots, Timestamp timestamp,
+                                   LedgerEntryKind kind) {
   const BlockId& id = block.block.header.id;
   SlotMask listed_slots = 0;
   for (const auto& [shard, written_slots] : block.block.participants) {
@@ -66,8 +67,8 @@ void CommitLedger::add_home_commit(const HomeBlock& block, SlotMask slots, Times
         transactions_.write_raw(read_encoded_id(reader));
       }
     }
-    append_entry(shard, {id, listed_slots, timestamp, LedgerEntryKind::kVoteOrCommit,
-                         participants_.get_view(), transactions_.get_view()});
+    append_entry(shard, {id, listed_slots, timestamp, kind, participants_.get_view(),
+                         transactions_.get_view()});
   }
 }
 

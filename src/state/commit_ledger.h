@@ -85,7 +85,8 @@ class CommitLedger {
   void add_vote(const VoteRecord& vote, ByteView participants);
   void add_outcome(const BlockSlots& slots, Timestamp timestamp,
                    LedgerEntryKind kind = LedgerEntryKind::kVoteOrCommit);
-  void add_home_commit(const HomeBlock& block, SlotMask slots, Timestamp timestamp);
+  void add_home_commit(const HomeBlock& block, SlotMask slots, Timestamp timestamp,
+                       LedgerEntryKind kind = LedgerEntryKind::kVoteOrCommit);
   void add_unchanged_slot(ShardId peer, const AttemptId& slot, Timestamp timestamp);
 
   [[nodiscard]] std::vector<ShardId> list_peers() const { return peers_.list_shards(); }

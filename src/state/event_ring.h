@@ -26,6 +26,9 @@ struct EventClass {
   char tag = 0;
 };
 
+/// A recovered shard starts EventTotals::evicted_by_age_count at its generation times this.
+inline constexpr std::uint64_t kEventGenerationStep = 1'000'000'000'000;
+
 /// The field order is part of the snapshot format.
 struct EventTotals {
   std::uint64_t evicted_by_age_count = 0;

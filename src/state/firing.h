@@ -62,6 +62,7 @@ struct Episode {
   /// False if it is from a snapshot of format 2 or 3, which lacks the writes of a `once` rule.
   bool has_all_writes = false;
   /// While it is pending: of the rule's statement when the delay started, or 0 if that is unknown.
+  /// A restored episode is never pending, and has the seconds by which its start was moved back.
   std::uint32_t definition_hash = 0;
   /// For a rule with OLD: the encoded version, and NEW and OLD, of the latest sample that it has
   /// skipped since it fired. The row's previous version may be gone when that sample is due.
@@ -72,6 +73,10 @@ struct Episode {
   [[nodiscard]] bool is_pending() const { return kind == EpisodeKind::kPending; }
   /// Whether a `once` rule fires again at a newer sample, unless it may have written.
   [[nodiscard]] bool is_due() const { return is_interrupted || progress.root.has_due_mark(); }
+  /// The start by which its hold-off names it, also after a restore.
+  [[nodiscard]] WallTime get_original_start() const {
+    return started_at + std::chrono::seconds(restored_at != WallTime() ? definition_hash : 0);
+  }
 };
 
 /// The fields of an EpisodeLink that a first firing at its sensor's site does not need.

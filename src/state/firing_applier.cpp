@@ -126,6 +126,9 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
   } else if (firing != nullptr) {
     context.members.record_commit(*firing);
   }
+  if (firing != nullptr && result == FiringResult::kWritten) {
+    context.state.first_writes.add_commit(context.state, *firing, verdict.timestamp);
+  }
   if (firing != nullptr && firing->lineage.is_shadow()) [[unlikely]] {
     mark_shadow_verdict(verdict, completion);
   }
@@ -194,6 +197,9 @@ void apply_record(ApplyContext& context, const HandoffDoneRecord& record) {
 
 void apply_record(ApplyContext& context, const HandoffResultRecord& record) {
   if (Firing* firing = context.state.firings.find_for_update(record.id)) {
+    if (record.result == FiringResult::kWritten) {
+      context.state.first_writes.add_handoff(context.state, *firing, nullptr);
+    }
     settle_member(context, *firing, record.result);
     firing->episode.reset();
   }
@@ -238,6 +244,7 @@ void apply_record(ApplyContext& context, const RefusalRecord& record) {
 void apply_record(ApplyContext& context, const HandoffProgressRecord& record) {
   Firing* firing = context.state.firings.find_for_update(record.id);
   if (firing != nullptr && firing->episode) {
+    context.state.first_writes.add_handoff(context.state, *firing, &record.progress);
     context.members.settle_handoff(*firing, record.progress);
     context.observer.on_firing_ended(*firing);
     firing->episode.reset();
@@ -247,11 +254,13 @@ void apply_record(ApplyContext& context, const HandoffProgressRecord& record) {
 void apply_record(ApplyContext& context, const HandoffUnknownRecord& record) {
   Firing* firing = context.state.firings.find_for_update(record.id);
   if (firing != nullptr && firing->episode && !firing->is_result_unknown()) {
+    context.state.first_writes.add_handoff(context.state, *firing, nullptr);
     context.members.mark_unknown(*firing);
     context.observer.on_firing_ended(*firing);
     firing->episode->extension.is_result_unknown = true;
   }
   if (firing != nullptr && firing->episode && record.progress) {
+    context.state.first_writes.add_handoff(context.state, *firing, &*record.progress);
     context.members.adopt_progress(*firing, *record.progress);
   }
 }

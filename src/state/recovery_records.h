@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "program/operations.h"
 #include "state/commit_records.h"
 #include "state/site_records.h"
 
@@ -59,6 +60,16 @@ struct ShardFenceRecord {
   std::vector<ShardFence> fences;
 };
 
+/// Reserves a shard on empty disks for one recovery, which logs it before any fence. It has no
+/// effect after an AdoptionRecord, or below the generation of the stored one.
+struct RecoveryClaim {
+  /// As in ShardFence.
+  Generation generation = 0;
+  std::uint64_t digest = 0;
+
+  bool operator==(const RecoveryClaim&) const = default;
+};
+
 /// Makes a shard without definitions and rows the successor that its member of `fences` names.
 struct AdoptionRecord {
   /// These three are what the other shards know.
@@ -80,10 +91,24 @@ struct LoadRecord {
   ByteView rows;
 };
 
+/// Adds the sensors of one table from a backup or a replica, unless the shard knows them.
+struct RestoredSensorsRecord {
+  program::TableId table = 0;
+  /// Set for a table with history, which lacks the samples up to this stored expiry.
+  std::optional<WallTime> discarded_until;
+  /// Concatenated ReleasedSensor values.
+  ByteView sensors;
+};
+
 struct AdmissionRecord {};
 
 /// A recovery aborts these slots, although their lost deciders may have committed them.
 struct DiscardRecord {
+  BlockSlots slots;
+};
+
+/// The same at their home, if the source of a lost participant may have their writes.
+struct HomeDiscardRecord {
   BlockSlots slots;
 };
 
@@ -108,12 +133,13 @@ struct BufferedRecords {
   ByteView records;
 };
 
-/// New tags: 117 to 124.
+/// New tags: 110 to 113, and 116.
 using RecoveryRecords =
     TaggedVariant<Tagged<117, ShardFenceRecord>, Tagged<118, AdoptionRecord>,
                   Tagged<119, LoadRecord>, Tagged<120, AdmissionRecord>, Tagged<121, DiscardRecord>,
                   Tagged<122, SharedVoteRecord>, Tagged<123, BufferedRecords>,
-                  Tagged<124, UnchangedSlotsRecord>>;
+                  Tagged<124, UnchangedSlotsRecord>, Tagged<110, RestoredSensorsRecord>,
+                  Tagged<111, RecoveryClaim>, Tagged<112, HomeDiscardRecord>>;
 
 struct ApplyContext;
 void apply_record(ApplyContext& context, const ShardFenceRecord& record);
@@ -124,5 +150,8 @@ void apply_record(ApplyContext& context, const DiscardRecord& record);
 void apply_record(ApplyContext& context, const SharedVoteRecord& record);
 void apply_record(ApplyContext& context, const BufferedRecords& record);
 void apply_record(ApplyContext& context, const UnchangedSlotsRecord& record);
+void apply_record(ApplyContext& context, const RestoredSensorsRecord& record);
+void apply_record(ApplyContext& context, const RecoveryClaim& record);
+void apply_record(ApplyContext& context, const HomeDiscardRecord& record);
 
 }  // namespace firmdb::state

@@ -30,17 +30,56 @@ struct CatchUpStep {
   bool has_donor_catalog = true;
 };
 
+/// Changes nothing. Answered by ShardDetails.
+struct DetailStep {};
+
+/// For a new shard. Answered by ShardDetails.
+struct ClaimStep {
+  RecoveryClaim claim;
+  /// The cluster's, which the shard needs in order to log `claim`.
+  VersionRecord version;
+};
+
+/// Gives a loading shard what its source has besides the durable rows.
+struct RestoreStep {
+  /// As in protocol::RestoreEpisodes, but for rules that exist.
+  std::vector<Row> rows;
+  std::vector<program::CheckedChange> arming_changes;
+};
+
+/// Aborts slots at their home, like a SettleStep. The source may have their writes, so their
+/// transactions end, and the ledger lists them.
+struct DiscardStep {
+  std::vector<BlockSlots> slots;
+};
+
 struct RecoveryRequest {
   std::vector<ShardId> lost_shards;
-  /// A shard refuses the last five steps unless its fence of each of `lost_shards` has these two.
+  /// A shard refuses a step that settles, loads or admits unless its fence of each of `lost_shards`
+  /// has these two.
   Generation generation = 0;
   std::uint64_t digest = 0;
   std::variant<SurveyStep, LedgerStep, ShardFenceRecord, AdoptionRecord, SettleStep, CatchUpStep,
-               CatalogChunk, LoadRecord, AdmissionRecord>
+               CatalogChunk, LoadRecord, AdmissionRecord,
+               // Cluster version 8:
+               DetailStep, ClaimStep, RestoreStep, DiscardStep>
       step;
 };
 
-/// Answers every step but a LedgerStep, from a state that includes the step.
+/// A triggered transaction without an outcome.
+struct PendingFiring {
+  TransactionId id;
+  std::string procedure;
+};
+
+struct ShardDetails {
+  RecoveryClaim claim;
+  /// The first of those that it has handed to one of RecoveryRequest::lost_shards, and their count.
+  std::vector<PendingFiring> handoffs;
+  std::uint64_t handoff_count = 0;
+};
+
+/// Answers every other step, from a state that includes the step.
 struct ShardSurvey {
   Incarnation disk_incarnation = 0;
   IncarnationTable incarnations;

@@ -77,6 +77,24 @@ void SensorStore::add_released(SensorTable& table, const ReleasedSensor& sensor)
   sensor_bytes_ += table.released.estimate_bytes();
 }
 
+void SensorStore::add_restored_sensors(program::TableId id, std::optional<WallTime> discarded_until,
+                                       ByteView sensors) {
+  if (is_dropped_ && is_dropped_(id)) {
+    return;
+  }
+  SensorTable& table = find_or_add_table(id);
+  if (discarded_until) {
+    table.samples.set_history_start(discarded_until);
+  }
+  for (ByteReader reader(sensors); !reader.is_at_end();) {
+    ReleasedSensor sensor;
+    decode_from(reader, sensor);
+    if (index_.find(sensor.key) == nullptr && !table.released.find_version(sensor.key)) {
+      add_released(table, sensor);
+    }
+  }
+}
+
 void SensorStore::free_sensor(SensorTable& table, Sensor& sensor) {
   prepare_update(sensor);
   table.samples.discard_until(sensor.expires_at);

@@ -78,6 +78,9 @@ class SensorStore {
   /// Stores a logged sample, or the retirement that a snapshot has as a sample without a row. The
   /// samples before it count as discarded.
   void add_sample(const LoggedSample& sample);
+  /// The arguments are those of a RestoredSensorsRecord. The sensors become released ones.
+  void add_restored_sensors(program::TableId id, std::optional<WallTime> discarded_until,
+                            ByteView sensors);
   /// Removes the samples of `key` up to `timestamp`. Later ones, which may be stored already, stay.
   void retire_sensor(ByteView key, Timestamp timestamp);
   /// The keys for which retire_sensor() has had an effect since the last call.

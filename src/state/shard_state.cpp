@@ -162,7 +162,9 @@ void ShardState::renumber_streams(const StreamOriginRecord& origins) {
 
 void ShardState::apply_catalog_chunk(CatalogChunk chunk) {
   catalog.apply_chunk(std::move(chunk));
-  rows.set_catalog(catalog.get_head());
+  if (!keeps_dropped_tables) {
+    rows.set_catalog(catalog.get_head());
+  }
 }
 
 }  // namespace firmdb::state

@@ -17,6 +17,7 @@
 #include "state/episodes.h"
 #include "state/event_store.h"
 #include "state/firing_store.h"
+#include "state/first_writes.h"
 #include "state/held_records.h"
 #include "state/outcome_store.h"
 #include "state/state_digest.h"
@@ -129,6 +130,7 @@ struct ShardState {
   DigestChecker digests;
   IncarnationTable incarnations;
   RecoveryState recovery;
+  RecoveryClaim recovery_claim;
   SiteHistory history;
   ClockRecord clock;
   BootTable boot;
@@ -140,6 +142,8 @@ struct ShardState {
   program::CatalogVersion min_role_version = 0;
   ArmingStore arming;
   RowStore rows;
+  /// Not replicated: for a recovery's replay, in which a DROP TABLE may be uncommitted.
+  bool keeps_dropped_tables = false;
   /// Encoded protocol::ChangeRecord values.
   RecordRing changes;
   VoteStore votes{rows, changes};
@@ -157,6 +161,8 @@ struct ShardState {
   EpisodeMap episodes;
   /// Not replicated: the next slot for collect_episodes().
   std::size_t episode_cursor = 0;
+  /// Not replicated.
+  FirstWrites first_writes;
   EndedEpisodeMap ended_episodes;
   /// Oldest first.
   std::deque<AbandonedAction> abandoned_actions;

@@ -30,6 +30,7 @@ struct ItemLoader {
   }
   void operator()(IncarnationTable& item) const { state.incarnations = std::move(item); }
   void operator()(RecoveryState& item) const { state.recovery = std::move(item); }
+  void operator()(const RecoveryClaim& item) const { state.recovery_claim = item; }
   void operator()(MapItem<ShardId, LedgerChunk>& item) const {
     state.ledger.restore_chunk(item.key, std::move(item.value));
   }
@@ -410,6 +411,9 @@ SnapshotWriter::SnapshotWriter(ShardState& state) {
   add_item(StreamOriginRecord{state.changes.get_origin(), state.outcomes.records.get_origin()});
   // It comes first, so that get_disk_incarnation() is never wrong during a restore.
   add_item(state.recovery);
+  if (state.recovery_claim.generation != 0) {
+    add_item(state.recovery_claim);
+  }
   add_item(state.incarnations);
   add_item(state.history);
   for (const BootRecord& record : state.boot.records) {

@@ -125,6 +125,7 @@ using AnyItem = TaggedVariant<Tagged<0, ClockItem>,                             
                               Tagged<101, HeldItem<GroupHead>>,                    //
                               Tagged<102, HeldItem<GroupBlock>>,                   //
                               Tagged<104, CatalogChunk>,                           //
+                              Tagged<112, RecoveryClaim>,                          //
                               Tagged<114, IncarnationTable>,                       //
                               Tagged<115, SiteHistory>,                            //
                               Tagged<116, RowGroupItem>,                           //

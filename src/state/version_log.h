@@ -12,6 +12,9 @@ namespace firmdb::state {
 /// The number of a block, then 16 bits of an offset in it. 0: there is no such version.
 enum class VersionAddress : std::uint64_t {};
 
+/// Of a sensor's sample from a backup or from a lost shard's replica. It precedes every snapshot.
+inline constexpr Timestamp kRestoredSampleVersion{1};
+
 /// The default is the absent row that precedes a row's first version.
 struct Version {
   Timestamp timestamp{};

@@ -164,6 +164,12 @@ ShardId read_identity_shard(const FileLogStoreOptions& options) {
                        static_cast<ShardIndex>(match[3].matched ? std::stoi(match[3]) : 0));
 }
 
+bool has_cluster_name(const FileLogStoreOptions& options) {
+  return read_first_line(options).find(
+             fmt::format(", cluster \"{}\", ", absl::Utf8SafeCEscape(options.cluster_name))) !=
+         std::string::npos;
+}
+
 ReplicaIndex read_first_replica_count(const FileLogStoreOptions& options) {
   const std::string line = read_first_line(options);
   unsigned count = 0;

@@ -12,6 +12,8 @@ File open_data_directory(const FileLogStoreOptions& options);
 
 /// Throws std::runtime_error unless the directory has a format and a version of this build.
 ShardId read_identity_shard(const FileLogStoreOptions& options);
+/// Whether the IDENTITY file of `options.directory` names `options.cluster_name`.
+bool has_cluster_name(const FileLogStoreOptions& options);
 
 // These require the open directory.
 

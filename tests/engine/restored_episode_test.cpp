@@ -99,6 +99,29 @@ TEST_F(RestoredEpisodeTest, PagesCoverEveryEpisodeUnlessTheLeaderChanges) {
   EXPECT_EQ(std::get<Error>(scan_episodes(*clients[0], first.next_key)).reason, Reason::kConflict);
 }
 
+TEST_F(RestoredEpisodeTest, PageEndsWithinTheEpisodesOfOneSensor) {
+  constexpr int kRuleCount = 12;
+  define_procedure("log_run(p_key text)", "INSERT INTO run_log VALUES (0, transaction_id(), 0);");
+  define_procedure("start_children()",
+                   "FOR index IN 1..200 LOOP PERFORM trigger_transaction(log_run(''), "
+                   "idempotency_key => repeat('k', 56) || index); END LOOP;");
+  for (int index = 0; index < kRuleCount; ++index) {
+    define_rule(fmt::format("stage_{}", index), kOverloaded, "start_children()");
+  }
+  publish_excesses({10, 10, 10});
+  std::set<std::int64_t> rules;
+  std::string start_key;
+  do {
+    const auto page = std::get<ScanPage>(scan_episodes(*clients[0], start_key));
+    EXPECT_LE(page.rows.size(), kRuleCount / 2);
+    for (const Row& row : page.rows) {
+      EXPECT_TRUE(rules.insert(std::get<std::int64_t>(row[EpisodeColumn::kRule])).second);
+    }
+    start_key = page.next_key;
+  } while (!start_key.empty());
+  EXPECT_THAT(rules, SizeIs(kRuleCount));
+}
+
 TEST_F(RestoredEpisodeTest, RejectsOtherRolesAndMalformedRows) {
   const std::vector<Row> rows = save_episode();
   for (std::size_t index = EpisodeColumn::kRule; index < rows[0].size(); ++index) {

@@ -1,0 +1,29 @@
+#include "rules/lost_firing.h"
+
+namespace firmdb::rules {
+
+void cancel_firing(site::LeaderContext& context, const state::Description& description,
+                   Status status, std::string message) {
+  const WallTime now = context.node.now.wall;
+  const TransactionId& id = description.info.id;
+  const site::LogWriter::AtomicGroup group(context.log);
+  context.log.append_record(
+      state::Firing{id, encode_bytes(description), {.descendant_budget = -1}});
+  context.log.append_record(state::FinishRecord{
+      id, {status, {Reason::kCanceled, std::move(message)}, {}, now, {.started_at = now}}});
+}
+
+void cancel_lost_firing(site::LeaderContext& context, const state::Description& description) {
+  if (context.state.outcomes.find_sequence(description.info.id)) {
+    return;
+  }
+  if (description.info.event_time > context.node.now.wall) {
+    cancel_firing(context, description, Status::kAborted,
+                  "its site was lost before it was due, and it does not run after the recovery");
+  } else {
+    cancel_firing(context, description, Status::kOutcomeUnknown,
+                  "its site was lost, and may have run it; it does not run after the recovery");
+  }
+}
+
+}  // namespace firmdb::rules
