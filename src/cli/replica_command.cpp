@@ -241,7 +241,7 @@ class ReplicaChange {
   /// Returns false if no change is in progress.
   [[nodiscard]] bool print_phase() const {
     std::optional<std::string> line =
-        launcher::describe_membership_change(shard_, leader_.membership);
+        launcher::describe_membership_change(config_, shard_, leader_.membership);
     if (!line) {
       return false;
     }

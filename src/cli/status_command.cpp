@@ -123,7 +123,8 @@ void print_table(const config::ClusterConfig& config, const std::vector<NodeRepo
           kRowFormat, node, status->role, status->term, status->applied_index,
           status->catalog_version,
           offset ? fmt::format("{:+.1f}", Milliseconds(offset->get_midpoint()).count()) : "-",
-          status->versions.supported, fmt::to_string(fmt::join(status->membership.voters, ",")),
+          status->versions.supported,
+          fmt::to_string(fmt::join(launcher::list_current_voters(status->membership), ",")),
           address);
     } else {
       fmt::print(kRowFormat, node, report.get_role(), "-", "-", "-", "-", "-", "-", address);
@@ -160,7 +161,7 @@ void run_status_command(const StatusArguments& arguments) {
 void add_status_command(CLI::App& app) {
   const auto arguments = std::make_shared<StatusArguments>();
   CLI::App& command = *app.add_subcommand("status", "Show the state of every node");
-  command.footer("Exit code: 0 healthy, 3 degraded, 4 a site has no leader, 1 or 2 an error.");
+  command.footer("Exit code: 0 healthy, 3 degraded, 4 a shard has no leader, 1 or 2 an error.");
   add_client_options(command, arguments->client);
   command.add_flag("--json", arguments->is_json, "Print JSON, with each node's unlabeled metrics");
   command.add_option("--timeout-ms", arguments->timeout_ms, "How long to wait for a node")

@@ -3,7 +3,6 @@
 
 #include <thread>
 
-#include "base/cluster_layout.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/progress.h"
@@ -92,13 +91,9 @@ class Upgrade {
   void query_nodes() {
     reports_ = probe_.query_nodes(config_.list_nodes());
     plan_ = launcher::plan_upgrade(reports_);
-    const std::uint64_t digest = compute_layout(config::derive_topology(config_)).digest;
-    for (const launcher::NodeReport& report : reports_) {
-      if (const auto* status = std::get_if<NodeStatus>(&report.status);
-          status != nullptr && status->layout_digest != digest) {
-        plan_.obstacles.push_back(fmt::format("the cluster file of node {} has other nodes",
-                                              config::format_node(report.node)));
-      }
+    for (const NodeId node : launcher::list_nodes_with_other_layout(config_, reports_)) {
+      plan_.obstacles.push_back(
+          fmt::format("the cluster file of node {} has other nodes", config::format_node(node)));
     }
   }
 

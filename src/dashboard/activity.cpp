@@ -1,5 +1,7 @@
 #include "dashboard/activity.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <array>
 
@@ -42,6 +44,13 @@ void add_increase(Activity& activity, SiteId site, const Metric& metric, double 
   } else if (metric.name == "firmdb_transaction_failures_total") {
     activity.classes[label].reason_counts[reason] += increase;
     activity.classes[label].miss_count += is_miss(reason) ? increase : 0;
+    if (int criticality = 0;
+        reason == to_string(Reason::kOverload) && absl::SimpleAtoi(label, &criticality)) {
+      int& highest = activity.site_refusals[site].criticality;
+      highest = std::max(highest, criticality);
+    }
+  } else if (metric.name == "firmdb_publishes_refused_total") {
+    activity.site_refusals[site].has_readings = true;
   } else if (metric.name == "firmdb_commit_slack_seconds_sum") {
     activity.classes[label].slack_sum_seconds += increase;
   } else if (metric.name == "firmdb_rule_outcomes_total") {

@@ -32,11 +32,19 @@ struct ReadingActivity {
   double age_sum_seconds = 0;
 };
 
+/// What a site has refused or aborted for overload.
+struct Refusals {
+  /// The highest among the transactions; -1 if there is none.
+  int criticality = -1;
+  bool has_readings = false;
+};
+
 struct Activity {
   /// Keyed by the criticality label.
   std::map<std::string, ClassActivity> classes;
   ReadingActivity readings;
   std::map<SiteId, ReadingActivity> site_readings;
+  std::map<SiteId, Refusals> site_refusals;
 };
 
 /// False for a commit and for the aborts that the application chose.

@@ -76,8 +76,10 @@ HttpResponse Dashboard::serve_timeline(std::string_view id_text, std::string_vie
   // The time of a comparison of digests reveals nothing of the token.
   if (sql::compute_sha256(authorization) !=
       sql::compute_sha256("Bearer " + std::get<std::string>(access_token_))) {
-    return {403, fmt::format("timelines need the access token from {} in the credentials directory",
-                             kTokenFileName)};
+    const bool has_token = authorization.size() > std::string_view("Bearer ").size();
+    return {403,
+            fmt::format("{}timelines need the access token from {} in the credentials directory",
+                        has_token ? "the token is wrong: " : "", kTokenFileName)};
   }
   const bool is_recent = id_text == "recent";
   if (const auto id = is_recent ? sampler_.find_recent_action() : parse_transaction_id(id_text)) {

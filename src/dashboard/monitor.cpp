@@ -12,6 +12,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClassActivity, status_counts, reason_counts, 
                                    firing_parent_count, firing_child_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadingActivity, accepted_count, ignored_count, rejected_count,
                                    age_sum_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Refusals, criticality, has_readings)
 
 namespace {
 
@@ -24,7 +25,8 @@ Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeRep
     node["term"] = status->term;
     node["applied_index"] = status->applied_index;
     node["version"] = status->versions.supported;
-    node["voters"] = status->membership.voters;
+    node["active_version"] = status->versions.active;
+    node["voters"] = launcher::list_current_voters(status->membership);
     node["is_diverged"] = status->is_diverged;
     for (const NodeStatus::Metric& metric : status->metrics) {
       if (metric.name == "firmdb_admission_level") {
@@ -130,6 +132,9 @@ void Monitor::record_activity(const Activity& activity, Milliseconds duration) {
                 {"readings", readings}};
   };
   history_.emplace_back(make_interval(activity.readings))["classes"] = activity.classes;
+  for (const auto& [site, refusals] : activity.site_refusals) {
+    history_.back()["refusals"][std::to_string(site)] = refusals;
+  }
   if (history_.size() > kMaxHistorySize) {
     history_.pop_front();
   }

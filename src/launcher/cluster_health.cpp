@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/cluster_layout.h"
 #include "base/milliseconds.h"
 #include "protocol/client_messages.h"
 
@@ -14,6 +15,37 @@ namespace {
 std::string describe_node(const config::ClusterConfig& config, NodeId node) {
   return fmt::format("node {} ({})", config::format_node(node),
                      config::format_address(config.get_replica(node).address));
+}
+
+std::string describe_shard(const config::ClusterConfig& config, ShardId shard) {
+  const SiteId site = get_site(shard);
+  return config.sites.at(site).shards.size() == 1
+             ? fmt::format("site {}", site)
+             : fmt::format("shard {} of site {}", get_shard_index(shard), site);
+}
+
+/// True if the leader of the shard of `node` is adding or removing it.
+bool is_changing_membership(const std::vector<NodeReport>& reports, NodeId node) {
+  return std::ranges::any_of(reports, [&](const NodeReport& report) {
+    if (report.node.get_shard() != node.get_shard() || report.get_role() != "leader") {
+      return false;
+    }
+    const NodeStatus::Membership& membership = std::get<NodeStatus>(report.status).membership;
+    return std::ranges::count(membership.old_voters, node.replica) !=
+           std::ranges::count(membership.voters, node.replica);
+  });
+}
+
+void diagnose_layouts(const config::ClusterConfig& config, const std::vector<NodeReport>& reports,
+                      std::vector<std::string>& problems) {
+  if (const std::vector<NodeId> nodes = list_nodes_with_other_layout(config, reports);
+      !nodes.empty()) {
+    problems.push_back(fmt::format(
+        "the cluster files of {} of {} nodes, such as {}, list other nodes than this one, so this "
+        "report can omit nodes: update the outdated copies, and restart a dashboard after adding a "
+        "site",
+        nodes.size(), reports.size(), config::format_node(nodes.front())));
+  }
 }
 
 /// Reports only a difference that the measurement proves, whatever the one-way delays were.
@@ -51,7 +83,7 @@ void diagnose_clocks(const config::ClusterConfig& config, const std::vector<Node
   }
 }
 
-void diagnose_node(const std::string& name, const Result<NodeStatus>& result,
+void diagnose_node(const std::string& name, const Result<NodeStatus>& result, bool is_changing,
                    std::vector<std::string>& problems) {
   if (const auto* error = std::get_if<Error>(&result)) {
     problems.push_back(fmt::format("{} does not answer: {}", name, error->message));
@@ -59,9 +91,14 @@ void diagnose_node(const std::string& name, const Result<NodeStatus>& result,
   }
   const auto& status = std::get<NodeStatus>(result);
   if (status.role == "nonmember") {
-    problems.push_back(fmt::format(
-        "{} is no member: add it with `firmdb replica add`, or take it out of the cluster file",
-        name));
+    // Only a member receives the log.
+    const char* remedy =
+        status.applied_index > 0
+            ? R"(it has been removed, so replace its address by "removed" in the cluster file)"
+            : "add it with `firmdb replica add`, or take it out of the cluster file";
+    if (!is_changing) {
+      problems.push_back(fmt::format("{} is no member: {}", name, remedy));
+    }
   } else if (status.role != "leader" && status.role != "follower") {
     problems.push_back(fmt::format("{} has the role {}", name, status.role));
   }
@@ -104,14 +141,37 @@ std::string format_nodes(ShardId shard, const std::vector<ReplicaIndex>& replica
   return fmt::to_string(fmt::join(names, ", "));
 }
 
-std::optional<std::string> describe_membership_change(ShardId shard,
+std::vector<ReplicaIndex> list_current_voters(const NodeStatus::Membership& membership) {
+  if (membership.phase != "joint") {
+    return membership.phase == "learning" ? membership.old_voters : membership.voters;
+  }
+  std::vector<ReplicaIndex> voters;
+  std::ranges::set_union(membership.old_voters, membership.voters, std::back_inserter(voters));
+  return voters;
+}
+
+std::vector<NodeId> list_nodes_with_other_layout(const config::ClusterConfig& config,
+                                                 const std::vector<NodeReport>& reports) {
+  const std::uint64_t digest = compute_layout(config::derive_topology(config)).digest;
+  std::vector<NodeId> nodes;
+  for (const NodeReport& report : reports) {
+    const auto* status = std::get_if<NodeStatus>(&report.status);
+    if (status != nullptr && status->layout_digest != 0 && status->layout_digest != digest) {
+      nodes.push_back(report.node);
+    }
+  }
+  return nodes;
+}
+
+std::optional<std::string> describe_membership_change(const config::ClusterConfig& config,
+                                                      ShardId shard,
                                                       const NodeStatus::Membership& membership) {
   if (membership.old_voters == membership.voters) {
     return std::nullopt;
   }
   const std::string awaited = format_nodes(shard, membership.awaited_replicas);
-  return fmt::format("site {} is changing its voters from {} to {}, in the phase {}{}", shard,
-                     format_nodes(shard, membership.old_voters),
+  return fmt::format("{} is changing its voters from {} to {}, in the phase {}{}",
+                     describe_shard(config, shard), format_nodes(shard, membership.old_voters),
                      format_nodes(shard, membership.voters), membership.phase,
                      awaited.empty() ? "" : fmt::format(", and waits for {} to catch up", awaited));
 }
@@ -152,16 +212,19 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
       const bool has_silent_node = std::ranges::any_of(reports, [&](const NodeReport& report) {
         return report.node.get_shard() == shard && std::holds_alternative<Error>(report.status);
       });
-      diagnosis.problems.push_back(
-          fmt::format("site {} has no leader{}", shard, has_silent_node ? " that answers" : ""));
+      diagnosis.problems.push_back(fmt::format("{} has no leader{}", describe_shard(config, shard),
+                                               has_silent_node ? " that answers" : ""));
     }
   }
+  diagnose_layouts(config, reports, diagnosis.problems);
   diagnose_clocks(config, reports, diagnosis.problems);
   for (const NodeReport& report : reports) {
-    diagnose_node(describe_node(config, report.node), report.status, diagnosis.problems);
+    diagnose_node(describe_node(config, report.node), report.status,
+                  report.get_role() == "nonmember" && is_changing_membership(reports, report.node),
+                  diagnosis.problems);
     if (report.get_role() == "leader") {
       if (auto change = describe_membership_change(
-              report.node.get_shard(), std::get<NodeStatus>(report.status).membership)) {
+              config, report.node.get_shard(), std::get<NodeStatus>(report.status).membership)) {
         diagnosis.operations.push_back(std::move(*change));
       }
     }

@@ -39,8 +39,14 @@ std::string_view to_string(Health health);
 std::optional<ClockOffset> measure_clock_offset(const NodeReport& report);
 /// Says how far a change of voters is, given the status of the shard's leader. nullopt: it has
 /// none.
-std::optional<std::string> describe_membership_change(ShardId shard,
+std::optional<std::string> describe_membership_change(const config::ClusterConfig& config,
+                                                      ShardId shard,
                                                       const NodeStatus::Membership& membership);
+/// The replicas that a quorum can need now: no learner, and both sets in the joint phase.
+std::vector<ReplicaIndex> list_current_voters(const NodeStatus::Membership& membership);
+/// The nodes that have answered, and whose cluster files list other nodes than `config`.
+std::vector<NodeId> list_nodes_with_other_layout(const config::ClusterConfig& config,
+                                                 const std::vector<NodeReport>& reports);
 client::UpgradePlan plan_upgrade(const std::vector<NodeReport>& reports);
 /// Says how far an upgrade is. nullopt: no node supports a later version than its shard uses.
 std::optional<std::string> describe_upgrade(const std::vector<NodeReport>& reports);

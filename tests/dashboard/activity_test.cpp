@@ -37,5 +37,29 @@ TEST(ActivityTracker, CountsFromZeroAfterARestart) {
   EXPECT_EQ(count_commits(tracker.measure_activity({make_report(0, 1, 4)})), 4);
 }
 
+TEST(ActivityTracker, AttributesRefusalsForOverloadToTheirSite) {
+  const auto make_refusals = [](double count) {
+    const auto make_failures = [&](const char* criticality, const char* reason) {
+      return NodeStatus::Metric{"firmdb_transaction_failures_total",
+                                {{"criticality", criticality}, {"reason", reason}},
+                                count};
+    };
+    return std::vector<launcher::NodeReport>{
+        {.node = {0, 0},
+         .status =
+             NodeStatus{.metrics = {make_failures("10", "overload"), make_failures("2", "overload"),
+                                    make_failures("15", "conflict")}}},
+        {.node = {1, 0},
+         .status = NodeStatus{.metrics = {{"firmdb_publishes_refused_total", {}, count}}}}};
+  };
+  ActivityTracker tracker;
+  tracker.measure_activity(make_refusals(1));
+  const auto refusals = tracker.measure_activity(make_refusals(2)).site_refusals;
+  EXPECT_EQ(refusals.at(0).criticality, 10);
+  EXPECT_FALSE(refusals.at(0).has_readings);
+  EXPECT_TRUE(refusals.at(1).has_readings);
+  EXPECT_TRUE(tracker.measure_activity(make_refusals(2)).site_refusals.empty());
+}
+
 }  // namespace
 }  // namespace firmdb::dashboard

@@ -116,3 +116,21 @@ class BrowserTest(BrowserTestCase):
                 process.terminate()
         self.assertEqual(process.returncode, 0)
         self.wait_for_markup(".disconnected #health", "no connection")
+        self.wait_for_markup("#timeline", "No connection to the dashboard.")
+
+    def test_wrong_token_differs_from_none(self) -> None:
+        field = self.browser.find_element("id", "access-token")
+        for token in ("guess", "\u043a\u043b\u044e\u0447"):
+            field.clear()
+            self.select_transaction("1-1")
+            self.wait_for_markup("#timeline", ">timelines need the access token")
+            field.send_keys(token)
+            self.wait_for_markup("#timeline", "the token is wrong")
+
+    def test_transaction_id_fits_a_phone(self) -> None:
+        metrics = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+        self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        self.addCleanup(self.browser.execute_cdp_cmd, "Emulation.clearDeviceMetricsOverride", {})
+        self.select_transaction("8000000000001000-8000000000000")
+        field = self.browser.find_element("id", "transaction-id")
+        self.assertLessEqual(field.get_property("scrollWidth"), field.get_property("clientWidth"))

@@ -67,12 +67,13 @@ class ClusterTestCase(unittest.TestCase):
     directory: Path
     cluster_file: Path
     engine_options = ""
+    schema = SCHEMA
     shard_counts = (1, 1, 1)
 
     @classmethod
     def setUpClass(cls) -> None:
         cls.start_cluster()
-        result = cls.run_sql("-c", SCHEMA)
+        result = cls.run_sql("-c", cls.schema)
         assert result.returncode == 0, result.stderr
 
     @classmethod

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/cluster_layout.h"
 #include "protocol/client_messages.h"
 
 namespace firmdb::launcher {
@@ -48,6 +49,44 @@ TEST(ClusterHealthTest, LaggingReplicaDegradesTheCluster) {
                         {.node = {0, 2}, .status = NodeStatus{.role = "lagging"}}});
   EXPECT_EQ(diagnosis.health, Health::kDegraded);
   EXPECT_THAT(diagnosis.problems, ElementsAre("node 0.2 (127.0.0.1:7402) has the role lagging"));
+}
+
+TEST(ClusterHealthTest, OutdatedClusterFileDegradesTheCluster) {
+  const auto diagnose_site_count = [](SiteId site_count) {
+    const auto nodes_config = config::make_local_config({site_count, 1});
+    const NodeStatus status{
+        .role = "leader",
+        .layout_digest = compute_layout(config::derive_topology(nodes_config)).digest};
+    return diagnose_cluster(config::make_local_config({1, 1}),
+                            {{.node = {0, 0}, .status = status}});
+  };
+  EXPECT_EQ(diagnose_site_count(1).health, Health::kHealthy);
+  EXPECT_EQ(diagnose_site_count(2).health, Health::kDegraded);
+  EXPECT_THAT(diagnose_site_count(2).problems, ElementsAre(HasSubstr("list other nodes")));
+}
+
+/// Site 0 changes from the voters 0, 1 and 2, and node 0.3 reports that it is no member.
+Diagnosis diagnose_nonmember(std::vector<std::uint8_t> voters, std::uint64_t applied_index) {
+  const NodeStatus leader{.role = "leader", .membership = {{0, 1, 2}, std::move(voters)}};
+  const NodeStatus nonmember{.role = "nonmember", .applied_index = applied_index};
+  return diagnose_cluster(
+      config::make_local_config({1, 5}),
+      {{.node = {0, 0}, .status = leader}, {.node = {0, 3}, .status = nonmember}});
+}
+
+TEST(ClusterHealthTest, AdvisesToAddOnlyAnUnusedReplica) {
+  EXPECT_THAT(diagnose_nonmember({0, 1, 2}, 0).problems, ElementsAre(HasSubstr("replica add")));
+  EXPECT_THAT(diagnose_nonmember({0, 1, 2}, 9).problems,
+              ElementsAre(HasSubstr("has been removed")));
+  const Diagnosis changing = diagnose_nonmember({0, 1, 2, 3}, 0);
+  EXPECT_THAT(changing.problems, ElementsAre());
+  EXPECT_THAT(changing.operations, ElementsAre(HasSubstr("is changing its voters")));
+}
+
+TEST(ClusterHealthTest, CurrentVotersAreThoseThatAQuorumCanNeed) {
+  EXPECT_THAT(list_current_voters({{0, 1, 2}, {1, 2, 3}, "learning"}), ElementsAre(0, 1, 2));
+  EXPECT_THAT(list_current_voters({{0, 1, 2}, {1, 2, 3}, "joint"}), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(list_current_voters({{0, 1, 2}, {1, 2, 3}, "retiring"}), ElementsAre(1, 2, 3));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // The header's state and the warnings, from the nodes' health and the recent outcomes.
 import { createElement, formatNumber, formatPercent, replaceContent } from "./dom.js";
-import { summarizeRecentClasses } from "./statistics.js";
+import { describeRefusals, summarizeRecentClasses } from "./statistics.js";
 
 export const WARNING_PERCENT = 99;
 const FAILING_PERCENT = 90;
@@ -36,6 +36,15 @@ function listSheddingProblems({ sites }) {
   return levels.length > 0 ? [{ health: "shedding", text }] : [];
 }
 
+function listRefusalProblems(state) {
+  const refusals = state.sites.map((_, index) => describeRefusals(state, index));
+  const first = refusals.findIndex(Boolean);
+  const text =
+    `overload at ${refusals.filter(Boolean).length} of ${refusals.length} sites: ` +
+    `site ${first} ${refusals[first]}`;
+  return first >= 0 ? [{ health: "shedding", text }] : [];
+}
+
 export function renderHealthBadge(health, text) {
   const element = document.getElementById("health");
   element.dataset.state = health;
@@ -47,7 +56,9 @@ export function renderHealthBadge(health, text) {
 }
 
 export function renderHealth(state) {
-  const problems = [...listClassProblems(state), ...listSheddingProblems(state)];
+  const problems = [listClassProblems, listSheddingProblems, listRefusalProblems].flatMap((list) =>
+    list(state),
+  );
   const states = [state, ...problems].map(({ health }) => health);
   const health = STATES_BY_SEVERITY.find((candidate) => states.includes(candidate));
   renderHealthBadge(health, health);

@@ -28,7 +28,9 @@ async function refreshTimeline() {
   if (!result || !isPinned()) {
     const id = selectedId;
     const path = `api/timeline/${encodeURIComponent(id || "recent")}`;
-    const headers = { Authorization: `Bearer ${tokenField.value.trim()}` };
+    // No token has other characters, and fetch() rejects some of them in a header.
+    const token = tokenField.value.trim().replace(/[^!-~]/g, "?");
+    const headers = { Authorization: `Bearer ${token}` };
     const response = await fetchJson(path, headers).catch((error) => error);
     if (id !== selectedId || (result && isPinned())) {
       return;

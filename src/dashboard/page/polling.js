@@ -3,11 +3,17 @@
 const REQUEST_TIMEOUT_MS = 5000;
 
 export async function fetchJson(path, headers = {}) {
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) {
-    throw new Error(await response.text());
+  let response, text;
+  try {
+    response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    text = await response.text();
+  } catch (cause) {
+    throw new Error("No connection to the dashboard.", { cause });
   }
-  return response.json();
+  if (!response.ok) {
+    throw new Error(text);
+  }
+  return JSON.parse(text);
 }
 
 export async function runPeriodically(task, intervalMs) {

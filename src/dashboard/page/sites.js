@@ -1,6 +1,6 @@
 // The site cards.
 import { createElement, formatNumber, replaceContent } from "./dom.js";
-import { summarizeReadings } from "./statistics.js";
+import { describeRefusals, summarizeReadings } from "./statistics.js";
 
 const FEED_SILENCE_MS = 3000;
 
@@ -11,7 +11,7 @@ function createNode(node) {
   element.title = node.address;
   if (node.term !== undefined) {
     element.title += `, term ${node.term}, applied index ${node.applied_index}`;
-    element.title += `, version ${node.version}`;
+    element.title += `, uses version ${node.active_version}, supports ${node.version}`;
   }
   return element;
 }
@@ -29,22 +29,37 @@ function createFreshness(interval, timeMs) {
   return createElement("div", "", text);
 }
 
-function createAdmission(site) {
+function createAdmission(site, refusals) {
   if (site.leader === undefined) {
     const text = site.shard_count > 1 ? "a shard has no leader" : "no leader";
     return createElement("div", "alarm", text);
   }
-  return site.admission_level > 0
-    ? createElement("div", "warning", `shedding below criticality ${site.admission_level}`)
-    : createElement("div", "muted", "admitting all classes");
+  const shedding = site.admission_level > 0 && `shedding below criticality ${site.admission_level}`;
+  const text = [shedding, refusals].filter(Boolean).join("; ");
+  return createElement("div", text ? "warning" : "muted", text || "admitting all classes");
 }
 
-function createMembers({ nodes }) {
-  const versions = new Set(nodes.flatMap((node) => node.version ?? []));
-  const voters = nodes.filter((node) => node.role === "leader").map((node) => node.voters.join(" "));
-  const text = `version ${[...versions].sort((a, b) => a - b).join(" and ") || "unknown"}`;
-  const suffix = voters.length > 0 ? `, voters ${[...new Set(voters)].join(" / ")}` : "";
-  return createElement("div", "muted", text + suffix);
+function createVersions({ nodes }) {
+  const formatVersions = (reporters, field) => {
+    const versions = new Set(reporters.flatMap((node) => node[field] ?? []));
+    return [...versions].sort((a, b) => a - b).join(" and ");
+  };
+  // A replica that has just started may not have applied the activation yet.
+  const leaders = nodes.filter((node) => node.role === "leader");
+  const active = formatVersions(leaders.length > 0 ? leaders : nodes, "active_version");
+  const supported = formatVersions(nodes, "version");
+  const suffix = supported === active ? "" : `, nodes support ${supported}`;
+  return createElement("div", "muted", `version ${active || "unknown"}${suffix}`);
+}
+
+function createVoters({ nodes, shard_count: shardCount }) {
+  return Array.from({ length: shardCount }, (_, shard) => {
+    const leader = nodes
+      .filter((node) => node.shard === shard && node.role === "leader")
+      .sort((a, b) => b.term - a.term)[0];
+    const text = leader ? `voters ${leader.voters.join(" ")}` : "voters unknown, no leader";
+    return createElement("div", "muted", shardCount > 1 ? `shard ${shard}: ${text}` : text);
+  });
 }
 
 function createShards(site) {
@@ -64,9 +79,10 @@ export function renderSites(state) {
       "site",
       createElement("h3", "", `Site ${index}`, createElement("small", "", summary)),
       ...createShards(site),
-      createMembers(site),
+      ...createVoters(site),
+      createVersions(site),
       createFreshness(site.latest_readings, state.time_ms),
-      createAdmission(site),
+      createAdmission(site, describeRefusals(state, index)),
     );
   });
   replaceContent("sites", ...cards);

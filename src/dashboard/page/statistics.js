@@ -85,3 +85,14 @@ export function summarizeReadings(intervals) {
     ageMs: (1000 * sumField("age_sum_seconds")) / sumField("accepted_count"),
   };
 }
+
+/** Says what the site of `index` has refused for overload in the recent window, or returns "". */
+export function describeRefusals(state, index) {
+  const samples = selectRecentIntervals(state).flatMap(({ refusals }) => refusals?.[index] ?? []);
+  const criticality = Math.max(-1, ...samples.map((sample) => sample.criticality));
+  const kinds = [
+    ...(criticality >= 0 ? [`work up to criticality ${criticality}`] : []),
+    ...(samples.some((sample) => sample.has_readings) ? ["readings"] : []),
+  ];
+  return kinds.length > 0 ? `refused ${kinds.join(" and ")} in the last 10 s` : "";
+}
