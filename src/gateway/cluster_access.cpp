@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "config/cluster_config.h"
 #include "protocol/client_messages.h"
 #include "session/sql_error.h"
 #include "sql/scram.h"
@@ -22,6 +23,15 @@ ClientOptions add_io_thread(ClientOptions options) {
   options.io_thread = IoThread::create();
   options.location = options.home_site;
   return options;
+}
+
+/// Returns 0 if the file is invalid, which it can be while it is edited.
+std::size_t read_site_count(const std::filesystem::path& cluster_file) {
+  try {
+    return config::load_cluster_config(cluster_file).sites.size();
+  } catch (const config::ConfigError&) {
+    return 0;
+  }
 }
 
 }  // namespace
@@ -103,7 +113,7 @@ RoleCredentials ClusterAccess::fetch_credentials(const std::string& role,
     text = initial_verifier_;
   }
   return {sql::parse_scram_verifier(text).value_or(make_unmatchable_verifier(salt_secret_, role)),
-          definition != nullptr ? definition->id : 0};
+          definition != nullptr ? definition->id : 0, catalog};
 }
 
 std::shared_ptr<RoleClient> ClusterAccess::connect_as(const std::string& role,
@@ -114,10 +124,12 @@ std::shared_ptr<RoleClient> ClusterAccess::connect_as(const std::string& role,
   options.acting_role_id = role_id;
   options.home_site = home_site.value_or(options.home_site);
   const std::tuple key(role, role_id, options.home_site);
+  const std::size_t site_count = read_site_count(options.cluster_file);
   std::unique_lock lock(mutex_);
   std::erase_if(clients_, [](const auto& item) { return item.second.expired(); });
   std::shared_ptr<RoleClient> client = clients_[key].lock();
-  if (!client) {
+  // A client's sites are fixed. Its sessions keep it.
+  if (!client || client->client->get_site_count() < site_count) {
     // An unreachable site must not delay logins to other sites.
     lock.unlock();
     client = std::make_shared<RoleClient>(options);

@@ -24,6 +24,7 @@ struct RoleCredentials {
   ScramVerifier verifier;
   /// program::Role::id.
   std::uint32_t role_id = 0;
+  session::CatalogPointer catalog;
 };
 
 class ClusterAccess {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <boost/asio/write.hpp>
 
@@ -12,6 +13,10 @@ namespace firmdb::gateway {
 namespace {
 
 namespace asio = boost::asio;
+
+/// The session of a host that has lost its power ends after two minutes instead of two hours.
+constexpr std::array<std::pair<int, int>, 3> kKeepAliveOptions{
+    {{TCP_KEEPIDLE, 60}, {TCP_KEEPINTVL, 10}, {TCP_KEEPCNT, 6}}};
 
 void throw_if_failed(const boost::system::error_code& error) {
   if (error) {
@@ -63,6 +68,9 @@ void Connection::run_thread() {
 void Connection::serve_client(MessageStream& stream) {
   socket_.set_option(asio::ip::tcp::no_delay(true));
   socket_.set_option(asio::socket_base::keep_alive(true));
+  for (const auto& [option, value] : kKeepAliveOptions) {
+    setsockopt(descriptor_, IPPROTO_TCP, option, &value, sizeof value);
+  }
   const auto request = read_startup_request(stream, services_.is_tls_required);
   if (!request) {
     return;
@@ -71,12 +79,8 @@ void Connection::serve_client(MessageStream& stream) {
       services_.cluster.fetch_credentials(request->role, request->home_site);
   authenticate_client(stream, request->role, credentials.verifier);
 
-  const absl::Cleanup release_session = [this] { --services_.session_count; };
-  if (++services_.session_count > services_.max_session_count) {
-    throw SqlError(
-        sqlstate::kTooManyConnections,
-        fmt::format("the gateway has reached --max-connections ({})", services_.max_session_count));
-  }
+  services_.sessions.add_session(*this, request->role, *credentials.catalog);
+  const absl::Cleanup release_session = [this] { services_.sessions.remove_session(*this); };
   is_authenticated_ = true;
   const auto role_client =
       services_.cluster.connect_as(request->role, credentials.role_id, request->home_site);
@@ -88,8 +92,10 @@ void Connection::serve_client(MessageStream& stream) {
 std::size_t Connection::read_bytes(char* buffer, std::size_t capacity) {
   boost::system::error_code error;
   const auto target = asio::buffer(buffer, capacity);
+  idle_start_ = Clock::now();
   const std::size_t byte_count =
       tls_stream_ ? tls_stream_->read_some(target, error) : socket_.read_some(target, error);
+  idle_start_ = Clock::time_point::max();
   throw_if_failed(error);
   return byte_count;
 }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "gateway/cluster_access.h"
+#include "gateway/session_limit.h"
 #include "gateway/wire.h"
 
 namespace firmdb::gateway {
@@ -17,21 +18,19 @@ struct ConnectionServices {
   ClusterAccess cluster;
   boost::asio::ssl::context tls;
   bool is_tls_required = false;
-  std::size_t max_session_count = 0;
-  /// Authenticated connections.
-  std::atomic<std::size_t> session_count = 0;
+  SessionLimit sessions;
 };
 
 /// The public methods are for the acceptor's thread.
-class Connection final : private Transport {
+class Connection final : private Transport, public LimitedSession {
  public:
   /// Starts the thread. `services` must outlive the connection.
   Connection(boost::asio::ip::tcp::socket socket, ConnectionServices& services);
   /// Waits for the running statement, which ends by its deadline.
   ~Connection() override;
 
-  /// Makes every read and write fail.
-  void shut_down_socket() const;
+  void shut_down_socket() const override;
+  [[nodiscard]] Clock::time_point get_idle_start() const override { return idle_start_; }
   [[nodiscard]] bool has_finished() const { return has_finished_; }
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
   [[nodiscard]] std::chrono::steady_clock::time_point get_accept_time() const {
@@ -51,6 +50,7 @@ class Connection final : private Transport {
   const int descriptor_;
   std::optional<boost::asio::ssl::stream<boost::asio::ip::tcp::socket&>> tls_stream_;
   const std::chrono::steady_clock::time_point accept_time_ = std::chrono::steady_clock::now();
+  std::atomic<Clock::time_point> idle_start_ = Clock::time_point::max();
   std::atomic<bool> is_authenticated_ = false;
   std::atomic<bool> has_finished_ = false;
   std::thread thread_;

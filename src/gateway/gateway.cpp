@@ -70,7 +70,7 @@ class Gateway::Server {
                                 load_or_create_password(credentials_directory / kPasswordFileName)),
                   make_tls_context(options, credentials_directory),
                   options.is_tls_required || !address_.address().is_loopback(),
-                  options.max_connection_count} {
+                  SessionLimit(options.max_connection_count)} {
     sweep_periodically();
     thread_ = std::thread([this] { io_.run(); });
   }
@@ -117,12 +117,12 @@ class Gateway::Server {
     const auto oldest_allowed = std::chrono::steady_clock::now() - kLoginTimeout;
     std::size_t login_count = 0;
     for (const Connection& connection : connections_) {
-      if (!connection.is_authenticated() && (++login_count > services_.max_session_count ||
+      if (!connection.is_authenticated() && (++login_count > services_.sessions.get_max_count() ||
                                              connection.get_accept_time() < oldest_allowed)) {
         connection.shut_down_socket();
       }
     }
-    if (!is_accepting_ && login_count <= 2 * services_.max_session_count) {
+    if (!is_accepting_ && login_count <= 2 * services_.sessions.get_max_count()) {
       accept_next_connection();
     }
   }

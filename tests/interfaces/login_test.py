@@ -25,6 +25,53 @@ class LoginTestCase(GatewayTestCase):
         return int(self.get_output(run_program("pgrep", "-f", pattern)))
 
 
+class SessionLimitTest(LoginTestCase):
+    def test_login_displaces_only_dropped_and_less_critical_roles(self) -> None:
+        admin = self.connect()
+        for role, criticality in [("leaked", 15), ("report", 0), ("dispatcher", 15)]:
+            admin.execute(f"CREATE ROLE {role} PASSWORD 'secret'")
+            admin.execute(f"ALTER ROLE {role} SET max_criticality = {criticality}")
+        port = self.start_gateway("--max-connections=3")
+
+        def log_in(role: str) -> psycopg.Connection:
+            return self.connect(f"port={port} user={role} password=secret")
+
+        def assert_closed(session: psycopg.Connection) -> None:
+            self.assertRaises(psycopg.OperationalError, session.execute, "SHOW criticality")
+
+        leaked, active_report, idle_report = log_in("leaked"), log_in("report"), log_in("report")
+        self.assertRaisesRegex(psycopg.OperationalError, "max-connections", log_in, "report")
+        admin.execute("DROP ROLE leaked")
+        last_report = log_in("report")
+        assert_closed(leaked)
+        active_report.execute("SHOW criticality")
+        log_in("dispatcher")
+        assert_closed(idle_report)
+        for _ in range(2):
+            self.connect(f"port={port}")
+        assert_closed(active_report)
+        assert_closed(last_report)
+        self.assertRaisesRegex(psycopg.OperationalError, "max-connections", log_in, "dispatcher")
+
+
+class AddedSiteTest(LoginTestCase):
+    def test_new_session_uses_a_site_that_an_open_one_lacks(self) -> None:
+        text = self.cluster_file.read_text()
+        old_text = text[: text.rindex("[[sites]]")] + text[text.index("[process]") :]
+        gateway_file = self.write_file("gateway.toml", old_text)
+        command = [EXECUTABLE, "gateway", "--port=0", "--cluster", gateway_file]
+        process = self.enterContext(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(process.terminate)
+        port = re.match(r"Listening on port (\d+)", process.stdout.readline())[1]
+        old_session = self.connect(f"port={port}")
+        gateway_file.write_text(text)
+        self.connect(f"port={port}").execute(
+            "INSERT INTO flow VALUES (2, 1, 5, now() - interval '1s')"
+        )
+        self.assertEqual(self.query_csv("SELECT mw FROM flow WHERE site = 2"), ["5"])
+        old_session.execute("SELECT 1")
+
+
 class SessionTest(LoginTestCase):
     def test_session_does_not_become_a_later_role_of_its_name(self) -> None:
         admin = self.connect()
