@@ -178,6 +178,15 @@ class Client {
   /// Grows when a site turns out to be erased or restored. Catalog versions, ids and sequence
   /// numbers from before then mean nothing.
   [[nodiscard]] virtual std::uint64_t get_history_loss_count() const = 0;
+
+  /// Like publish_columns(), for rows that depend on the types or defaults of the table with the
+  /// CatalogDefinition::id `table_id`. Any replacement of that table rejects them.
+  virtual void publish_exact_table(std::string table, std::uint32_t /*table_id*/,
+                                   std::vector<std::string> column_names, std::vector<Row> rows,
+                                   Callback<PublishResult> callback) {
+    publish_columns(std::move(table), std::move(column_names), std::move(rows),
+                    std::move(callback));
+  }
 };
 
 }  // namespace firmdb

@@ -1,6 +1,7 @@
 """The connection to a cluster."""
 
 import functools
+import multiprocessing.util
 import os
 import warnings
 import weakref
@@ -57,6 +58,7 @@ class Client:
         self._flush_at_close = weakref.finalize(
             self, _flush_last_readings, self._native, os.getpid()
         )
+        self._has_queued_readings = False
 
     def publish_readings(self, table: str, rows: Iterable[Sequence[Value]]) -> PublishResult:
         """Publish whole rows, each to the site in its site column, and wait for the replies.
@@ -70,6 +72,12 @@ class Client:
 
         Raises PublishError for the rows of earlier calls, after `rows` have been queued.
         """
+        if not self._has_queued_readings:
+            self._has_queued_readings = True
+            # A worker process ends by os._exit(), and so runs no weakref.finalize. Its start clears
+            # the finalizers that were registered while it imported the main module.
+            if multiprocessing.parent_process() is not None:
+                multiprocessing.util.Finalize(self, self._flush_at_close, exitpriority=0)
         _warn_of_ignored_rows(self._get_native().queue_readings(table, rows))
 
     def flush_readings(self) -> PublishResult:

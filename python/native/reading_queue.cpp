@@ -4,7 +4,7 @@
 #include <iterator>
 #include <utility>
 
-#include "session/reading_publisher.h"
+#include "client/publish_counts.h"
 
 namespace firmdb::python {
 
@@ -44,7 +44,7 @@ void ReadingQueue::wait_for_results() {
 void ReadingQueue::add_result(std::uint64_t publication_id, const PublishResult& result) {
   const std::lock_guard lock(mutex_);
   pending_row_count_ -= pending_publications_.extract(publication_id).mapped();
-  session::add_publish_counts(results_, result);
+  client::add_publish_counts(results_, result);
   std::vector<SiteId> sites;
   std::ranges::set_union(results_.unreachable_sites, result.unreachable_sites,
                          std::back_inserter(sites));

@@ -114,9 +114,16 @@ class Core final : public ClientCore {
   void publish_columns(std::string table, std::vector<std::string> column_names,
                        std::vector<Row> rows, Callback<PublishResult> callback,
                        Instant now) override {
+    publish_exact_table(std::move(table), 0, std::move(column_names), std::move(rows),
+                        std::move(callback), now);
+  }
+
+  void publish_exact_table(std::string table, std::uint32_t table_id,
+                           std::vector<std::string> column_names, std::vector<Row> rows,
+                           Callback<PublishResult> callback, Instant now) override {
     context_.set_time(now.monotonic);
-    publisher_.publish_readings(std::move(table), std::move(column_names), std::move(rows),
-                                std::move(callback), now.wall);
+    publisher_.publish_readings(std::move(table), table_id, std::move(column_names),
+                                std::move(rows), std::move(callback), now.wall);
   }
 
   void get_outcome(TransactionId id, Callback<Result<Outcome>> callback, Instant now) override {

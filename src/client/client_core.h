@@ -70,6 +70,10 @@ class ClientCore : public Actor {
   virtual void publish_columns(std::string table, std::vector<std::string> column_names,
                                std::vector<Row> rows, Callback<PublishResult> callback,
                                Instant now) = 0;
+  /// `table_id` 0 accepts any table of that name.
+  virtual void publish_exact_table(std::string table, std::uint32_t table_id,
+                                   std::vector<std::string> column_names, std::vector<Row> rows,
+                                   Callback<PublishResult> callback, Instant now) = 0;
   virtual void get_outcome(TransactionId id, Callback<Result<Outcome>> callback, Instant now) = 0;
   virtual void apply_definitions(std::string script, Callback<Result<DefinitionResult>> callback,
                                  Instant now) = 0;

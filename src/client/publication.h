@@ -54,7 +54,19 @@ struct Publication {
   std::vector<std::string> column_names;
   /// See protocol::Publish.
   WallTime published_at;
+  /// 0, or the only table that may store the rows.
+  program::TableId exact_table_id = 0;
+  /// Set if these are rows of another publication, which a site has refused for their route.
+  std::shared_ptr<Publication> parent;
+  ShardId parent_shard{};
+  /// The index in `parent` of each row.
+  std::vector<std::size_t> parent_indexes;
+  /// The number of its ancestors.
+  int reroute_count = 0;
   PublishResult result;
+  /// The fetch of its route has ended, with `fetch_error` if it failed.
+  bool has_fetched_route = false;
+  std::optional<Error> fetch_error;
   /// By row index: the site has accepted or ignored the row.
   std::vector<bool> is_confirmed;
   /// Some rows are in no queue yet.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/publish_counts.h"
 #include "program/column_hash.h"
 #include "program/datum.h"
 #include "program/operators.h"
@@ -18,6 +19,8 @@ constexpr std::size_t kMaxBackgroundBytes = std::size_t{64} << 20U;
 constexpr std::size_t kBackgroundRequestDivisor = 4;
 /// A few milliseconds of work, so that a large publication delays no timeout and no answer.
 constexpr std::size_t kMaxRowsPerPoll = 16 * protocol::kMaxPublishRows;
+/// A fetch that started before the table's replacement returns the refused route again.
+constexpr int kMaxRerouteCount = 3;
 
 /// Returns WallTime{} for a value that the site rejects.
 WallTime to_sample_time(const Value& value) {
@@ -73,6 +76,11 @@ bool has_column_names(const program::Table& table, const std::vector<std::string
                             &program::Column::name);
 }
 
+bool fits_table(const Publication& publication, const program::Table& table) {
+  return (publication.exact_table_id == 0 || publication.exact_table_id == table.id) &&
+         has_column_names(table, publication.column_names);
+}
+
 bool has_row_length(const program::Table& table, const Row& row) {
   return row.size() >= table.get_initial_column_count() && row.size() <= table.columns.size();
 }
@@ -110,24 +118,24 @@ PublishResult make_result(const Publication& publication) {
 
 }  // namespace
 
-void Publisher::publish_readings(std::string table, std::vector<std::string> column_names,
-                                 std::vector<Row> rows, Callback<PublishResult> callback,
-                                 WallTime published_at) {
+void Publisher::publish_readings(std::string table, program::TableId table_id,
+                                 std::vector<std::string> column_names, std::vector<Row> rows,
+                                 Callback<PublishResult> callback, WallTime published_at) {
   const auto publication = std::make_shared<Publication>(
       Publication{std::move(table), std::move(callback), context_.get_time(), rows.size(),
-                  next_id_++, std::move(column_names), published_at});
+                  next_id_++, std::move(column_names), published_at, table_id});
   publication->is_confirmed.resize(rows.size());
   const Result<ReadingRoute> result = tables_.find_route(publication->table);
   const auto* const route = std::get_if<ReadingRoute>(&result);
   // Rows that do not fit may be for a table that another client has altered or replaced.
   const auto fits_route = [&] {
-    return has_column_names(*route->table, publication->column_names) &&
+    return fits_table(*publication, *route->table) &&
            std::ranges::all_of(rows,
                                [&](const Row& row) { return has_row_length(*route->table, row); });
   };
   if (route == nullptr || unrouted_.contains(publication->table) ||
       (!fits_route() && !context_.use_home_session().is_unreachable())) {
-    wait_for_route(publication, std::move(rows));
+    wait_for_route(publication, std::move(rows), context_.get_options().home_site);
     return;
   }
   // Readings do not wait for another client's DDL: a site rejects the rows of an outdated route.
@@ -141,40 +149,92 @@ void Publisher::refresh_routes() {
   }
 }
 
-void Publisher::wait_for_route(const PublicationPointer& publication, std::vector<Row> rows) {
-  const SiteId home = context_.get_options().home_site;
-  if (auto error = context_.admit_operation(context_.select_shard(home))) {
+void Publisher::wait_for_route(const PublicationPointer& publication, std::vector<Row> rows,
+                               SiteId site) {
+  if (auto error = context_.admit_operation(context_.select_shard(site))) {
     reject_all_rows(*publication, std::move(*error));
     return;
   }
-  unrouted_[publication->table].push_back({publication, std::move(rows)});
-  tables_.refresh_tables(home, [this, publication](std::optional<Error> fetch_error) {
-    const auto waiting = unrouted_.find(publication->table);
-    if (waiting != unrouted_.end() && waiting->second.front().publication == publication) {
-      route_next(publication->table, std::move(fetch_error));
-    }
+  // Rerouted rows precede the later publications.
+  std::deque<UnroutedPublication>& waiting = unrouted_[publication->table];
+  const auto position =
+      std::ranges::upper_bound(waiting, publication->started_at, {},
+                               [](const auto& other) { return other.publication->started_at; });
+  waiting.insert(position, {publication, std::move(rows)});
+  tables_.refresh_tables(site, [this, publication](std::optional<Error> fetch_error) {
+    publication->has_fetched_route = true;
+    publication->fetch_error = std::move(fetch_error);
+    route_waiting_rows(publication->table);
   });
 }
 
-void Publisher::route_next(const std::string& table, std::optional<Error> fetch_error) {
-  const auto waiting = unrouted_.find(table);
-  UnroutedPublication next = std::move(waiting->second.front());
-  waiting->second.pop_front();
-  if (waiting->second.empty()) {
-    unrouted_.erase(waiting);
+void Publisher::route_waiting_rows(const std::string& table) {
+  for (auto waiting = unrouted_.find(table); waiting != unrouted_.end();
+       waiting = unrouted_.find(table)) {
+    Result<ReadingRoute> route = tables_.find_route(table);
+    auto* const error = std::get_if<Error>(&route);
+    if (!waiting->second.front().publication->has_fetched_route &&
+        (error != nullptr || !context_.use_home_session().is_unreachable())) {
+      return;
+    }
+    UnroutedPublication next = std::move(waiting->second.front());
+    waiting->second.pop_front();
+    if (waiting->second.empty()) {
+      unrouted_.erase(waiting);
+    }
+    context_.release_operation();
+    if (error != nullptr) {
+      reject_all_rows(*next.publication, next.publication->fetch_error.value_or(std::move(*error)));
+    } else {
+      route_rows(next.publication, std::move(next.rows), std::get<ReadingRoute>(route));
+    }
   }
-  context_.release_operation();
-  Result<ReadingRoute> route = tables_.find_route(table);
-  if (auto* error = std::get_if<Error>(&route)) {
-    reject_all_rows(*next.publication, std::move(fetch_error).value_or(std::move(*error)));
-  } else {
-    route_rows(next.publication, std::move(next.rows), std::get<ReadingRoute>(route));
+}
+
+void Publisher::reroute_samples(const PublicationPointer& parent, SiteId site,
+                                const std::vector<Sample>& samples) {
+  const auto publication =
+      std::make_shared<Publication>(Publication{.table = parent->table,
+                                                .started_at = parent->started_at,
+                                                .row_count = samples.size(),
+                                                .id = next_id_++,
+                                                .published_at = parent->published_at,
+                                                .parent = parent,
+                                                .parent_shard = samples.front().shard,
+                                                .reroute_count = parent->reroute_count + 1});
+  publication->is_confirmed.resize(samples.size());
+  std::ranges::transform(std::span(parent->schema->columns).first(parent->column_count),
+                         std::back_inserter(publication->column_names), &program::Column::name);
+  std::vector<Row> rows;
+  for (const Sample& sample : samples) {
+    rows.push_back(decode_bytes<Row>(
+                       parent->encoded_rows.get_view().substr(sample.row_offset, sample.row_bytes))
+                       .value_or(Row()));
+    publication->parent_indexes.push_back(sample.row_index);
   }
+  wait_for_route(publication, std::move(rows), site);
 }
 
 void Publisher::reject_all_rows(Publication& publication, Error error) {
   publication.result = {.rejected_count = publication.row_count, .error = std::move(error)};
-  context_.defer_callback(std::move(publication.callback), make_result(publication));
+  report_result(publication);
+}
+
+void Publisher::report_result(Publication& publication) {
+  PublishResult result = make_result(publication);
+  const PublicationPointer parent = std::exchange(publication.parent, nullptr);
+  if (!parent) {
+    context_.defer_callback(std::exchange(publication.callback, nullptr), std::move(result));
+    return;
+  }
+  add_publish_counts(parent->result, result);
+  for (std::size_t index = 0; index < publication.row_count; ++index) {
+    parent->is_confirmed[publication.parent_indexes[index]] = publication.is_confirmed[index];
+  }
+  Publication::ShardQueue& queue = parent->queues.at(publication.parent_shard);
+  queue.pending_row_count -= publication.row_count;
+  queue.has_refused_rows |= !result.unreachable_sites.empty();
+  update_progress(*parent);
 }
 
 std::optional<Error> Publisher::encode_row(Publication& publication, const Row& row,
@@ -209,7 +269,7 @@ std::optional<Error> Publisher::encode_row(Publication& publication, const Row& 
 
 void Publisher::route_rows(const PublicationPointer& publication, std::vector<Row> rows,
                            const ReadingRoute& route) {
-  if (!has_column_names(*route.table, publication->column_names)) {
+  if (!fits_table(*publication, *route.table)) {
     reject_all_rows(*publication, protocol::make_replaced_table_error(publication->table));
     return;
   }
@@ -351,19 +411,16 @@ void Publisher::update_progress(Publication& publication) {
     background_request_count_ += *request_count;
     background_bytes_ += get_memory_bytes(publication);
   }
-  context_.defer_callback(std::move(publication.callback), make_result(publication));
+  report_result(publication);
   unreported_.erase(publication.id);
 }
 
 void Publisher::handle_outage() {
   if (context_.use_home_session().is_unreachable()) {
-    // route_next() erases entries.
+    // route_waiting_rows() erases entries.
     for (auto entry = unrouted_.begin(); entry != unrouted_.end();) {
       const std::string table = (entry++)->first;
-      while (unrouted_.contains(table) &&
-             std::holds_alternative<ReadingRoute>(tables_.find_route(table))) {
-        route_next(table, std::nullopt);
-      }
+      route_waiting_rows(table);
     }
   }
   // update_progress() erases entries.
@@ -421,6 +478,10 @@ bool Publisher::try_send_batches(const PublicationPointer& publication, ShardId 
   Publication::ShardQueue& queue = publication->queues.at(shard);
   std::list<Publication::Batch>& batches = queue.unsent_batches;
   const std::size_t window_size = kMaxBatchesInFlight * (queue.has_successor ? 2 : 1);
+  // A replacement of the table may assign the rows to other shards.
+  const bool is_exact =
+      (publication->exact_table_id != 0 || context_.get_shard_count(get_site(shard)) > 1) &&
+      context_.use_session(shard).may_support_version(kClusterVersion8);
   for (; !batches.empty() && queue.in_flight_count < window_size; batches.pop_front()) {
     if (!is_closed_ && limit.is_reached(context_.get_time())) {
       return false;
@@ -439,7 +500,8 @@ bool Publisher::try_send_batches(const PublicationPointer& publication, ShardId 
         {.shard = shard,
          .priority = kCompletionPriority,
          .timeout = get_expiry(*publication) - context_.get_time()},
-        protocol::Publish{.min_catalog_version = publication->min_catalog_version,
+        protocol::Publish{.min_catalog_version = publication->min_catalog_version |
+                                                 (is_exact ? program::kExactTableFlag : 0),
                           .table = publication->table,
                           .rows = Bytes(scratch_.get_view()),
                           .step_offset = queue.step_offset,
@@ -480,6 +542,7 @@ void Publisher::handle_response(const PublicationPointer& publication, ShardId s
   PublishResult& result = publication->result;
   Publication::ShardQueue& queue = publication->queues.at(shard);
   SampleOrder::QueueList released{{publication, shard}};
+  bool is_rerouted = false;
   for (const Sample& sample : samples) {
     order_.prefetch_sensor(sample);
   }
@@ -496,12 +559,16 @@ void Publisher::handle_response(const PublicationPointer& publication, ShardId s
       order_.finish_sample(publication, samples[index],
                            is_early ? SampleOrder::SampleResult::kEarly : sample_result, released);
     }
-    queue.pending_row_count -= samples.size() - early_count;
-    count_reply(*reply, samples.size() - early_count, result);
-    publication->keep_first_error(reply->error);
     if (reply->error && reply->error->reason == Reason::kCatalogChanged) {
-      tables_.forget_route(publication->table);
-      tables_.refresh_tables(get_site(shard));
+      forget_route(*publication, get_site(shard));
+      is_rerouted = is_refused && early_count == 0 && !is_closed_ &&
+                    publication->exact_table_id == 0 &&
+                    publication->reroute_count < kMaxRerouteCount;
+    }
+    if (!is_rerouted) {
+      queue.pending_row_count -= samples.size() - early_count;
+      count_reply(*reply, samples.size() - early_count, result);
+      publication->keep_first_error(reply->error);
     }
   } else {
     const auto& error = std::get<Error>(response);
@@ -530,6 +597,19 @@ void Publisher::handle_response(const PublicationPointer& publication, ShardId s
     send_batches(next, next_shard);
   }
   update_progress(*publication);
+  if (is_rerouted) {
+    reroute_samples(publication, get_site(shard), samples);
+  }
+}
+
+void Publisher::forget_route(const Publication& publication, SiteId site) {
+  const Result<ReadingRoute> cached = tables_.find_route(publication.table);
+  // An earlier refusal may have caused a fetch of the replacement's route.
+  if (const auto* route = std::get_if<ReadingRoute>(&cached);
+      route == nullptr || route->table->id <= publication.schema->id) {
+    tables_.forget_route(publication.table);
+    tables_.refresh_tables(site);
+  }
 }
 
 }  // namespace firmdb::client

@@ -15,9 +15,10 @@ class Publisher {
   Publisher(Context& context, RequestTable& requests, TableCache& tables)
       : context_(context), requests_(requests), tables_(tables) {}
 
-  void publish_readings(std::string table, std::vector<std::string> column_names,
-                        std::vector<Row> rows, Callback<PublishResult> callback,
-                        WallTime published_at);
+  /// `table_id` 0 accepts any table of that name.
+  void publish_readings(std::string table, program::TableId table_id,
+                        std::vector<std::string> column_names, std::vector<Row> rows,
+                        Callback<PublishResult> callback, WallTime published_at);
   /// Fetches the routes in the background if they are outdated, and this client publishes.
   void refresh_routes();
   /// Reports the publications that now wait only for unreachable sites. If that is the home site,
@@ -46,9 +47,16 @@ class Publisher {
     std::deque<std::pair<PublicationPointer, MonotonicTime>> waiters;
   };
 
-  /// Routes or rejects the oldest of `unrouted_` for `table`.
-  void route_next(const std::string& table, std::optional<Error> fetch_error);
-  void wait_for_route(const PublicationPointer& publication, std::vector<Row> rows);
+  /// Routes or rejects the oldest of `unrouted_` for `table`, as far as they need not wait.
+  void route_waiting_rows(const std::string& table);
+  /// Fetches the routes from `site`.
+  void wait_for_route(const PublicationPointer& publication, std::vector<Row> rows, SiteId site);
+  /// Publishes the `samples` of `parent` again by the route that `site` has, for `parent`'s result.
+  void reroute_samples(const PublicationPointer& parent, SiteId site,
+                       const std::vector<Sample>& samples);
+  /// After `site` has refused the route of `publication`.
+  void forget_route(const Publication& publication, SiteId site);
+  void report_result(Publication& publication);
   void route_rows(const PublicationPointer& publication, std::vector<Row> rows,
                   const ReadingRoute& route);
   /// Queues the next rows of `unrouted`, within this poll's share. Returns true after the last.

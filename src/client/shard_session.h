@@ -67,6 +67,12 @@ class ShardSession {
   /// Whether the next Hello is at most protocol::kMinHelloInterval away.
   [[nodiscard]] bool is_active() const { return schedule_.is_active(); }
   [[nodiscard]] bool has_leader() const { return leader_.has_value(); }
+  /// False if the latest known leader is known to lack `version`.
+  [[nodiscard]] bool may_support_version(ClusterVersion version) const {
+    const auto session =
+        network_.get_session_version(to_peer_id(make_node_id(shard_, last_route_.replica)));
+    return !session || session->peer_max_version >= version;
+  }
   /// The term of the latest known leader.
   [[nodiscard]] protocol::Term get_leader_term() const { return leader_term_; }
   [[nodiscard]] protocol::Term get_replica_term(ReplicaIndex replica) const {

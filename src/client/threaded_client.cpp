@@ -75,12 +75,19 @@ class ThreadedClient final : public Client, private IoSource {
 
   void publish_columns(std::string table, std::vector<std::string> column_names,
                        std::vector<Row> rows, Callback<PublishResult> callback) override {
+    publish_exact_table(std::move(table), 0, std::move(column_names), std::move(rows),
+                        std::move(callback));
+  }
+
+  void publish_exact_table(std::string table, std::uint32_t table_id,
+                           std::vector<std::string> column_names, std::vector<Row> rows,
+                           Callback<PublishResult> callback) override {
     const WallTime published_at = has_read_site_time_ ? WallTime() : net::read_wall_clock();
-    push_command([published_at, table = std::move(table), column_names = std::move(column_names),
-                  rows = std::move(rows),
+    push_command([published_at, table_id, table = std::move(table),
+                  column_names = std::move(column_names), rows = std::move(rows),
                   callback = std::move(callback)](ClientCore& core, Instant now) mutable {
-      core.publish_columns(std::move(table), std::move(column_names), std::move(rows),
-                           std::move(callback), {now.monotonic, published_at});
+      core.publish_exact_table(std::move(table), table_id, std::move(column_names), std::move(rows),
+                               std::move(callback), {now.monotonic, published_at});
     });
   }
 

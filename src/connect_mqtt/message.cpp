@@ -1,5 +1,7 @@
 #include "connect_mqtt/message.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -16,7 +18,19 @@ using Json = nlohmann::json;
 /// The end of the year 9999.
 constexpr double kMaxUnixSeconds = 253'402'300'800;
 
+constexpr double kMissingData = std::numeric_limits<double>::quiet_NaN();
+
+/// Whether a sample without a value in this column has no data.
+bool is_measurement(const MappedColumn& column) {
+  return column.type == Type::kDouble || column.type == Type::kBoolean ||
+         is_integer_type(column.type);
+}
+
 Value parse_text(const MappedColumn& column, std::string_view text) {
+  if (is_measurement(column) &&
+      absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(std::string(text)), "nan")) {
+    return kMissingData;
+  }
   auto parsed = program::parse_value(column.type, text);
   if (const auto* error = std::get_if<Error>(&parsed)) {
     throw MessageError(fmt::format("{:.200}", error->message));
@@ -48,7 +62,7 @@ Value convert_json(const MappedColumn& column, const Json& value) {
     throw MessageError(fmt::format("the value is an {}", value.type_name()));
   }
   if (value.is_null()) {
-    return column.type == Type::kDouble ? Value(std::numeric_limits<double>::quiet_NaN()) : Value();
+    return is_measurement(column) ? Value(kMissingData) : Value();
   }
   if (value.is_number()) {
     return convert_number(column, value);
@@ -65,6 +79,12 @@ Value read_source(const MappedColumn& column, const Source& source, const Messag
       throw MessageError(fmt::format("the topic has {} levels", levels.size()));
     }
     return parse_text(column, levels[source.level_index]);
+  }
+  if (source.pointer.empty() && !Json::accept(message.payload)) {
+    if (message.payload.empty()) {
+      throw MessageError("the payload is empty");
+    }
+    return parse_text(column, std::string(absl::StripAsciiWhitespace(message.payload)));
   }
   try {
     if (!document) {

@@ -9,6 +9,10 @@
 
 namespace firmdb::program {
 
+/// Added to protocol::Publish::min_catalog_version if no replacement of the table may take the
+/// rows. No catalog reaches that version, so a node of version 7 does not store them either.
+inline constexpr CatalogVersion kExactTableFlag = CatalogVersion{1} << 63U;
+
 /// The checksum of the names plus `table.id`; the same in every process. Requires `column_count` <=
 /// `table.columns.size()`.
 inline std::uint32_t hash_column_names(const Table& table, std::size_t column_count) {

@@ -5,6 +5,7 @@
 #include "program/added_columns.h"
 #include "program/check_evaluator.h"
 #include "program/evaluator.h"
+#include "program/missing_marker.h"
 #include "program/operators.h"
 
 namespace firmdb::program {
@@ -74,7 +75,8 @@ std::optional<Error> validate_row(const Table& table, Row& row) {
   bool is_missing_data = false;
   for (std::size_t index = 0; index < row.size(); ++index) {
     const Column& column = table.columns[index];
-    const Datum cell = coerce_value(execution, row[index], column.type, column.name);
+    const Type type = is_missing_marker(table, index, row[index]) ? Type::kDouble : column.type;
+    const Datum cell = coerce_value(execution, row[index], type, column.name);
     if (table.kind == TableKind::kReading && cell.kind == DatumKind::kDouble &&
         !std::isfinite(cell.real)) {
       is_missing_data = std::isnan(cell.real) && std::ranges::count(table.primary_key, index) == 0;

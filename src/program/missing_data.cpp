@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "program/added_columns.h"
+#include "program/missing_marker.h"
 
 namespace firmdb::program {
 namespace {
@@ -52,6 +53,7 @@ EncodedRow to_visible_row(const Table& table, EncodedRow stored) {
   Row values = *decode_bytes<Row>(stored);
   if (is_missing_sample(table, stored)) {
     values.resize(count_sample_values(table, values.size()));
+    clear_missing_markers(table, values);
   }
   pad_row(table, values);
   return encode_bytes(values);

@@ -85,7 +85,7 @@ std::optional<Error> ReadingDecoder::decode_reading(const Table& table, ByteView
           shard_count_ > 1 ? find_key_shard(table, reading.key, shard_count_) : 0;
       owner != get_shard_index(shard_)) [[unlikely]] {
     return Error{
-        Reason::kInvalidRequest,
+        Reason::kCatalogChanged,
         fmt::format("reading {} of {} belongs to shard {} of its site, but was sent to shard {}",
                     format_key(table, get_site(shard_), reading.key), table.name, owner,
                     get_shard_index(shard_))};

@@ -10,6 +10,9 @@
 namespace firmdb::session {
 namespace {
 
+/// Longer than a failover.
+constexpr Duration kMaxHomeSilence = std::chrono::milliseconds(200);
+
 [[noreturn]] void throw_timeout_error() {
   throw SqlError(Error{Reason::kDeadlineMissed, "could not load the catalog before the deadline"});
 }
@@ -43,15 +46,54 @@ CatalogPointer CatalogCache::get_catalog(Timeout timeout) {
 CatalogPointer CatalogCache::fetch_catalog(Timeout timeout) {
   const auto started_at = std::chrono::steady_clock::now();
   const std::uint64_t history_loss_count = client_.get_history_loss_count();
-  Future<Result<CatalogSnapshot>> future;
-  client_.fetch_schema(future.get_callback());
+  Future<Result<CatalogSnapshot>> future = request_schema();
   if (timeout) {
     if (!future.is_ready(*timeout)) {
       throw_timeout_error();
     }
     *timeout -= std::chrono::floor<Duration>(std::chrono::steady_clock::now() - started_at);
   }
-  auto source = client::to_catalog_source(get_or_throw(future.wait_for_result()));
+  return adopt_schema(get_or_throw(future.wait_for_result()), history_loss_count, timeout);
+}
+
+Future<Result<CatalogSnapshot>> CatalogCache::request_schema() {
+  Future<Result<CatalogSnapshot>> future;
+  client_.fetch_schema(future.get_callback());
+  return future;
+}
+
+bool CatalogCache::is_home_silent() {
+  const std::lock_guard lock(mutex_);
+  if (overdue_fetch_ && overdue_fetch_->is_ready()) {
+    if (std::holds_alternative<Error>(overdue_fetch_->wait_for_result())) {
+      overdue_fetch_ = request_schema();
+    } else {
+      overdue_fetch_.reset();
+    }
+  }
+  return overdue_fetch_.has_value();
+}
+
+CatalogPointer CatalogCache::fetch_catalog_if_reachable(Timeout timeout) {
+  if (!is_home_silent()) {
+    const std::uint64_t history_loss_count = client_.get_history_loss_count();
+    Future<Result<CatalogSnapshot>> future = request_schema();
+    if (future.is_ready(std::min(timeout.value_or(kMaxHomeSilence), kMaxHomeSilence))) {
+      const Result<CatalogSnapshot> result = future.wait_for_result();
+      if (const auto* schema = std::get_if<CatalogSnapshot>(&result)) {
+        return adopt_schema(*schema, history_loss_count, timeout);
+      }
+    } else {
+      const std::lock_guard lock(mutex_);
+      overdue_fetch_ = std::move(future);
+    }
+  }
+  return get_catalog(timeout);
+}
+
+CatalogPointer CatalogCache::adopt_schema(const CatalogSnapshot& schema,
+                                          std::uint64_t history_loss_count, Timeout timeout) {
+  auto source = client::to_catalog_source(schema);
   std::unique_lock lock(mutex_);
   if (const std::pair version(history_loss_count, source.version);
       !catalog_.valid() || version_ < version) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "client/publish_counts.h"
 #include "firmdb/blocking.h"
 #include "session/sql_error.h"
 
@@ -29,25 +30,14 @@ std::string format_ranges(std::span<const std::size_t> numbers) {
 
 }  // namespace
 
-void add_publish_counts(PublishResult& total, const PublishResult& result) {
-  total.accepted_count += result.accepted_count;
-  total.ignored_count += result.ignored_count;
-  total.expired_count += result.expired_count;
-  total.rejected_count += result.rejected_count;
-  total.unacknowledged_count += result.unacknowledged_count;
-  if (!total.error) {
-    total.error = result.error;
-  }
-}
-
 void ReadingPublisher::publish_rows(std::vector<Row> rows, std::span<const std::size_t> numbers) {
   std::vector<std::string> column_names;
   std::ranges::transform(table_.columns, std::back_inserter(column_names), &program::Column::name);
   Future<PublishResult> future;
-  client_.publish_columns(table_.name, std::move(column_names), std::move(rows),
-                          future.get_callback());
+  client_.publish_exact_table(table_.name, table_.id, std::move(column_names), std::move(rows),
+                              future.get_callback());
   const PublishResult result = future.wait_for_result();
-  add_publish_counts(total_, result);
+  client::add_publish_counts(total_, result);
   for (const std::size_t index : result.unconfirmed_indexes) {
     unconfirmed_numbers_.push_back(numbers[index]);
   }

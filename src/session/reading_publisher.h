@@ -10,9 +10,6 @@
 
 namespace firmdb::session {
 
-/// Adds the counts of `result` to `total`, which keeps the first error.
-void add_publish_counts(PublishResult& total, const PublishResult& result);
-
 class ReadingPublisher {
  public:
   /// The rows have the columns of `table`. The arguments must outlive the publisher.
@@ -25,7 +22,7 @@ class ReadingPublisher {
   /// count, in the plural.
   void report_result(std::string_view unit, Frontend& frontend) const;
   [[nodiscard]] std::uint64_t get_accepted_count() const { return total_.accepted_count; }
-  /// No row was stored, because the table has been replaced by one with other columns.
+  /// No row was stored, because the table has been replaced.
   [[nodiscard]] bool is_table_replaced() const {
     return total_.error && total_.error->reason == Reason::kCatalogChanged &&
            total_.accepted_count + total_.unacknowledged_count == 0;

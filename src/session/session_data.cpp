@@ -17,8 +17,13 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
     for (const bool is_retry : {false, true}) {
       const CatalogPointer catalog = is_retry ? catalogs_.fetch_catalog(get_catalog_timeout())
                                               : catalogs_.get_catalog(get_catalog_timeout());
-      sql::InsertRows insert = get_or_throw(
-          sql::evaluate_insert_rows(*catalog, statement.text, parameters, client_.get_site_time()));
+      Result<sql::InsertRows> evaluated =
+          sql::evaluate_insert_rows(*catalog, statement.text, parameters, client_.get_site_time());
+      if (!is_retry && std::holds_alternative<Error>(evaluated) &&
+          catalogs_.fetch_catalog_if_reachable(get_catalog_timeout()) != catalog) {
+        continue;
+      }
+      sql::InsertRows insert = get_or_throw(std::move(evaluated));
       std::vector<std::size_t> row_numbers(insert.rows.size());
       std::iota(row_numbers.begin(), row_numbers.end(), 1);
       ReadingPublisher publisher(client_, *insert.table);
@@ -63,7 +68,16 @@ void Session::warn_of_failed_sensors(const Decision& decision, Frontend& fronten
 std::uint64_t Session::execute_copy(sql::CopyOptions options, Frontend& frontend) {
   options.time_zone = settings_.get_time_zone();
   check_no_pending_definitions();
-  CatalogPointer catalog = catalogs_.fetch_catalog(get_catalog_timeout());
+  // A site rejects the readings of a replaced table, so they need not wait for the home site.
+  const auto is_reading_table = [&](const CatalogPointer& catalog) {
+    const program::Table* table = catalog->find_table(options.table);
+    return table != nullptr && table->kind == program::TableKind::kReading;
+  };
+  CatalogPointer catalog =
+      options.is_from ? catalogs_.fetch_catalog_if_reachable(get_catalog_timeout()) : nullptr;
+  if (!catalog || !is_reading_table(catalog)) {
+    catalog = catalogs_.fetch_catalog(get_catalog_timeout());
+  }
   // The rows of a reading table are evaluated with `catalog`, so the two must be of one version.
   std::shared_ptr<const program::Table> table(catalog, catalog->find_table(options.table));
   if (const program::Table* owner = catalog->find_history_table(options.table)) {

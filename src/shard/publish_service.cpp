@@ -46,7 +46,8 @@ Handling PublishService::handle_publish(const Caller& caller, protocol::Publish&
   }
   const program::Table* table = caller.catalog->find_table(request.table);
   if (std::optional<Error> error = check_publish(caller, request, table)) {
-    if (caller.catalog->source.version < request.min_catalog_version) {
+    if (caller.catalog->source.version <
+        (request.min_catalog_version & ~program::kExactTableFlag)) {
       return Handling::kDeferred;
     }
     link_.send_reply(caller.peer, protocol::PublishReply{.request_id = request.request_id,

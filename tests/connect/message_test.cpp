@@ -49,6 +49,32 @@ TEST(MessageTest, ReadsAPlainNumberAtItsArrivalTime) {
             (Row{0, 1, 12.5, "", kTime}));
 }
 
+Value decode_payload(Type type, const std::string& payload) {
+  const ReadingMapping mapping{
+      .row = {find_test_table("meter"), Row(1), {{.index = 0, .type = type}}}, .sources = {{}}};
+  return decode_reading(mapping, {"state", payload}, kTime).at(0);
+}
+
+TEST(MessageTest, ReadsAPayloadThatIsNotJsonAsText) {
+  EXPECT_EQ(decode_payload(Type::kBoolean, "on"), Value(true));
+  EXPECT_EQ(decode_payload(Type::kBoolean, "OFF\r\n"), Value(false));
+  EXPECT_EQ(decode_payload(Type::kText, "open"), Value("open"));
+  EXPECT_EQ(decode_payload(Type::kInteger, "007"), Value(7));
+  EXPECT_THROW(decode_payload(Type::kInteger, "seven"), MessageError);
+  EXPECT_THROW(decode_payload(Type::kText, ""), MessageError);
+}
+
+TEST(MessageTest, NullAndNanAreMissingDataForEveryNumberAndBoolean) {
+  for (const Type type :
+       {Type::kSmallint, Type::kInteger, Type::kBigint, Type::kDouble, Type::kBoolean}) {
+    for (const char* payload : {"null", "nan", R"("NaN")"}) {
+      const Value value = decode_payload(type, payload);
+      EXPECT_TRUE(std::holds_alternative<double>(value) && std::isnan(std::get<double>(value)))
+          << payload;
+    }
+  }
+}
+
 TEST(MessageTest, ErrorsNameTheColumnAndTheCause) {
   const std::vector<std::array<std::string, 3>> cases = {
       {"meter/x", "{}", "column id from topic:2: "},

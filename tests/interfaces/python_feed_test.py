@@ -20,6 +20,23 @@ try:
 except firmdb.PublishError as error:
     print(error, file=sys.stderr)
 """
+WORKER_PROGRAM = """
+import multiprocessing, sys, firmdb
+from datetime import UTC, datetime
+
+def queue_rows(first_line):
+    global client
+    client = firmdb.Client(sys.argv[1])
+    lines = range(first_line, first_line + 10_000)
+    client.queue_readings("flow", [(1, line, 1.0, datetime.now(UTC)) for line in lines])
+
+if __name__ == "__main__":
+    for index, method in enumerate(["fork", "forkserver", "spawn"]):
+        context = multiprocessing.get_context(method)
+        worker = context.Process(target=queue_rows, args=(100_000 + 10_000 * index,))
+        worker.start()
+        worker.join()
+"""
 
 
 def make_expired_row(line):
@@ -95,3 +112,8 @@ class FeedTest(ClusterTestCase):
         self.assertIn("1 rows were older than their table's valid_for", result.stderr)
         query = "SELECT count(*) FROM flow WHERE site = 2 AND line >= 10000"
         self.assertEqual(self.query_csv(query), ["5000"])
+
+    def test_worker_process_delivers_its_rows(self):
+        program = self.write_file("workers.py", WORKER_PROGRAM)
+        self.get_output(run_program(sys.executable, program, self.cluster_file))
+        self.assertEqual(sum(row[1] >= 100_000 for row in self.client.scan_table("flow")), 30_000)

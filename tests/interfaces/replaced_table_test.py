@@ -42,6 +42,21 @@ class ReplacedTableTest(GatewayTestCase):
             result = self.client.execute_sql("SELECT mw, hz FROM phasor", timeout=50)
             self.assertEqual(result.rows, [(900, 50)])
 
+    def test_insert_of_a_reading_uses_the_new_types_and_defaults(self) -> None:
+        tables = [
+            ("mw integer, hz float8 DEFAULT 50", "0.4", (0, 50)),
+            ("mw float8, hz float8 DEFAULT 60", "0.4", (0.4, 60)),
+            ("mw smallint, hz float8", "7", (7, None)),
+            ("mw bigint, hz float8", "100000", (100_000, None)),
+        ]
+        for columns, value, expected in tables * 3:
+            self.client.apply_definitions(PHASOR_TABLE.format(columns))
+            self.connection.execute(
+                f"INSERT INTO phasor (site, at, mw) VALUES (0, now() - interval '1s', {value})"
+            )
+            result = self.client.execute_sql("SELECT mw, hz FROM phasor", timeout=50)
+            self.assertEqual(result.rows, [expected])
+
     def test_scan_fails(self) -> None:
         self.client.apply_definitions(PAGE_TABLE)
         for first in range(0, 400, 50):
