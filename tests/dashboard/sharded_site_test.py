@@ -6,11 +6,15 @@ from pathlib import Path
 from browser_test_case import BrowserTestCase
 
 MANUAL = Path(__file__).resolve().parents[2] / "docs/monitoring.md"
-LEADER_ALERT = r"count by \((.*)\) \(firmdb_node_up\) unless on \(\1\) \(firmdb_node_is_leader == 1\)"
+LEADER_ALERT = (
+    r"count by \((.*)\) \(firmdb_node_up\) unless on \(\1\) \(firmdb_node_is_leader == 1\)"
+)
 
 
 def group_samples(metrics: str, sample_pattern: str, label_names: list[str]) -> set[tuple]:
-    samples = [dict(re.findall(r'(\w+)="(\d+)"', text)) for text in re.findall(sample_pattern, metrics)]
+    samples = [
+        dict(re.findall(r'(\w+)="(\d+)"', text)) for text in re.findall(sample_pattern, metrics)
+    ]
     return {tuple(labels.get(name) for name in label_names) for labels in samples}
 
 
