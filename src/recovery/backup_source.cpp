@@ -96,6 +96,11 @@ Timestamp BackupSource::get_timestamp(ShardId shard) const {
   return absl::c_linear_search(header_.skipped_shards, shard) ? Timestamp{} : header_.timestamp;
 }
 
+WallTime BackupSource::get_site_time(ShardId shard) const {
+  const WallTime time = to_time(get_timestamp(shard));
+  return header_.site_time != WallTime() ? std::min(time, header_.site_time) : time;
+}
+
 bool BackupSource::is_lost(const Value& site) const {
   return shard_counts_.contains(static_cast<SiteId>(std::get<std::int64_t>(site)));
 }
@@ -148,7 +153,7 @@ void BackupSource::visit_sensors(const std::function<void(Row)>& visit) {
 
 SavedState BackupSource::get_saved_state() const {
   using protocol::EpisodeColumn;
-  SavedState saved;
+  SavedState saved{.steady_time = header_.steady_time};
   std::ranges::copy_if(episodes_, std::back_inserter(saved.episodes), [&](const Row& row) {
     const program::Table* const table =
         tables_->find_table(std::get<std::string>(row.at(EpisodeColumn::kTable)));

@@ -17,6 +17,7 @@ class BackupSource final : public RowSource {
   [[nodiscard]] std::string describe_source() const override;
   std::vector<std::string> attach_cluster(const ClusterView& cluster) override;
   [[nodiscard]] Timestamp get_timestamp(ShardId shard) const override;
+  [[nodiscard]] WallTime get_site_time(ShardId shard) const override;
   [[nodiscard]] Timestamp get_max_timestamp() const override { return header_.timestamp; }
   [[nodiscard]] std::vector<const CommitIndex*> list_indexes() const override {
     return {&ledgers_};

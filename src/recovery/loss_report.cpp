@@ -10,8 +10,8 @@
 namespace firmdb::recovery {
 namespace {
 
-std::string format_point(Timestamp timestamp) {
-  return fmt::format("{} (timestamp {})", program::format_timestamp(to_time(timestamp)),
+std::string format_point(Timestamp timestamp, WallTime time) {
+  return fmt::format("{} (timestamp {})", program::format_timestamp(time),
                      static_cast<std::uint64_t>(timestamp));
 }
 
@@ -42,6 +42,7 @@ LossReport make_loss_report(std::span<const ShardId> lost_shards, const CommitIn
   Timestamp min_timestamp = max_timestamp;
   for (const ShardId shard : lost_shards) {
     report.source_timestamps[shard] = source.get_timestamp(shard);
+    report.source_times[shard] = source.get_site_time(shard);
     min_timestamp = std::min(min_timestamp, source.get_timestamp(shard));
   }
   std::vector<const CommitIndex*> indexes = source.list_indexes();
@@ -118,7 +119,9 @@ std::string format_report(const LossReport& report) {
       report.discarded_transactions.size());
   for (const auto& [shard, timestamp] : report.source_timestamps) {
     fmt::format_to(output, "Site {} also loses, unlisted, its local commits{}.\n", shard,
-                   timestamp == Timestamp{} ? "" : " after " + format_point(timestamp));
+                   timestamp == Timestamp{}
+                       ? ""
+                       : " after " + format_point(timestamp, report.source_times.at(shard)));
   }
   if (report.source_timestamps.size() > 1) {
     text +=
@@ -131,7 +134,7 @@ std::string format_report(const LossReport& report) {
       "not listed.\n";
   if (!report.is_complete()) {
     fmt::format_to(output, "The list is complete only after {}, where the ledgers start.\n",
-                   format_point(report.coverage_start));
+                   format_point(report.coverage_start, to_time(report.coverage_start)));
   }
   for (const std::string& warning : report.warnings) {
     fmt::format_to(output, "Warning: {}.\n", warning);

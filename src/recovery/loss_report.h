@@ -39,6 +39,8 @@ struct LossReport {
   std::vector<OpenEpisode> episodes;
   /// False: their rules act again if the conditions hold.
   bool keeps_episodes = false;
+  /// `source_timestamps` as site times.
+  absl::btree_map<ShardId, WallTime> source_times;
 
   [[nodiscard]] bool is_complete() const;
 };

@@ -8,6 +8,8 @@
 #include "program/added_columns.h"
 #include "program/key.h"
 #include "program/missing_data.h"
+#include "program/rule_hold_off.h"
+#include "program/stored_rows.h"
 #include "shard/episode_backup.h"
 #include "shard/stored_data.h"
 #include "storage/data_directory.h"
@@ -16,6 +18,16 @@
 namespace firmdb::recovery {
 
 namespace {
+
+/// Returns `row` with its times in the shard's last site time, as a scan does.
+program::EncodedRow correct_hold_off(const state::RowEntry& row, const state::ClockRecord& clock) {
+  const bool has_stepped = clock.step_offset + clock.forward_offset > Duration();
+  return program::to_current_hold_off(
+      {row.get_latest_row(), row.timestamp,
+       has_stepped && row.expires_at != WallTime()
+           ? row.expires_at + clock.forward_offset - clock.step_offset
+           : WallTime()});
+}
 
 /// Counts the members of episodes that are running at another shard as possible writes. The
 /// replica's undecided commits are complete, so any other member has had no effect.
@@ -311,6 +323,10 @@ void ReplicaSource::visit_rows(const RowVisitor& visit) {
         if (stored.empty()) {
           return true;
         }
+        if (table->id == program::kHoldOffsTable) {
+          visit(replica.state->shard, {key, correct_hold_off(row, replica.state->clock)});
+          return true;
+        }
         if (ByteReader(stored).read_varint() <= table->columns.size()) {
           visit(replica.state->shard, {key, stored});
           return true;
@@ -352,6 +368,7 @@ SavedState ReplicaSource::get_saved_state() const {
   SavedState saved;
   for (const auto& [shard, replica] : replicas_) {
     state::ShardState& state = *replica.state;
+    saved.steady_time = std::max(saved.steady_time, state.clock.horizon + site::kHorizonLag);
     state.episodes.visit_all([&](const state::RowEpisodes& row) {
       const ByteView sensor = state::EpisodeMap::get_key(row);
       const program::Table* const table = get_match().find_table(program::get_table_id(sensor));
@@ -365,7 +382,8 @@ SavedState ReplicaSource::get_saved_state() const {
     });
     state.firings.visit_all([&](const state::Firing& firing) {
       if (!firing.lineage.is_shadow()) {
-        saved.firings.push_back(shard::make_firing_row(get_site(state.shard), firing));
+        saved.firings.push_back(
+            shard::make_firing_row(get_site(state.shard), firing, state.clock.step_offset));
       }
     });
     for (std::uint64_t sequence = 0; sequence < state.arming.get_last_sequence();) {

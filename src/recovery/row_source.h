@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/timestamp.h"
 #include "recovery/catalog_match.h"
 #include "recovery/commit_index.h"
 #include "state/recovery_steps.h"
@@ -30,6 +31,8 @@ struct SavedState {
   /// Rows of protocol::kStepTable, for the firings that had no outcome.
   std::vector<Row> firings;
   std::vector<program::CheckedChange> arming_changes;
+  /// The greatest one.
+  WallTime steady_time;
 };
 
 class RowSource {
@@ -47,6 +50,10 @@ class RowSource {
 
   /// The source has the commits of `shard` up to this timestamp, and some later ones at most.
   [[nodiscard]] virtual Timestamp get_timestamp(ShardId /*shard*/) const { return {}; }
+  /// The same as a site time. Timestamps lead it once any site's clock has been ahead.
+  [[nodiscard]] virtual WallTime get_site_time(ShardId shard) const {
+    return to_time(get_timestamp(shard));
+  }
   /// At or above every timestamp in the source.
   [[nodiscard]] virtual Timestamp get_max_timestamp() const { return {}; }
   /// After complete_votes(): whether its rows of `shard` include the commit of `slot`.

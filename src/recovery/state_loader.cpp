@@ -19,14 +19,10 @@ constexpr std::size_t kArmingChangesPerStep = 128;
 constexpr Duration kMaxEpisodeGap = std::chrono::seconds(60);
 
 /// True if a lost shard is known to have run for long after its source.
-bool is_source_outdated(const LossReport& report) {
-  return std::ranges::any_of(report.commits, [&](const LostCommit& commit) {
-    return std::ranges::any_of(commit.lacking_shards, [&](ShardId shard) {
-      const Timestamp source_timestamp = report.source_timestamps.at(shard);
-      return source_timestamp != Timestamp{} &&
-             to_time(commit.timestamp) - to_time(source_timestamp) > kMaxEpisodeGap;
-    });
-  });
+bool is_source_outdated(const RowSource& source, const LossReport& report) {
+  return !report.commits.empty() &&
+         to_time(report.commits.back().timestamp) - to_time(source.get_max_timestamp()) >
+             kMaxEpisodeGap;
 }
 
 /// Sends each row to all shards of its site, each of which keeps its own.
@@ -96,7 +92,7 @@ SavedStateLoader::SavedStateLoader(RowSource& source, ClusterVersion version, Lo
 }
 
 void SavedStateLoader::list_episodes(LossReport& report) {
-  report.keeps_episodes = is_supported_ && !is_source_outdated(report);
+  report.keeps_episodes = is_supported_ && !is_source_outdated(source_, report);
   std::erase_if(saved_.episodes, [&](const Row& row) {
     const std::string* const rule = source_.get_match().find_rule_name(
         static_cast<std::uint32_t>(std::get<std::int64_t>(row.at(EpisodeColumn::kRule))));
@@ -133,9 +129,12 @@ void SavedStateLoader::load_state(ShardCaller& caller, std::span<const ShardId> 
   if (!is_supported_) {
     return;
   }
-  for (std::span changes = saved_.arming_changes; !changes.empty();) {
+  std::span changes = saved_.arming_changes;
+  while (!changes.empty() || saved_.steady_time != WallTime()) {
     const auto part = changes.first(std::min(changes.size(), kArmingChangesPerStep));
-    caller.run_step(shards, state::RestoreStep{.arming_changes = {part.begin(), part.end()}});
+    caller.run_step(shards,
+                    state::RestoreStep{.arming_changes = {part.begin(), part.end()},
+                                       .steady_time = std::exchange(saved_.steady_time, {})});
     changes = changes.subspan(part.size());
   }
   RowSender sender(caller, shards);

@@ -232,7 +232,7 @@ void HandoffService::cancel_lost_handoff(ShardId source, const state::Firing& fi
   if (!lost_handoffs_.insert(firing.id).second) {
     return;
   }
-  cancel_lost_firing(context_, {firing.decode_info()});
+  cancel_lost_firing(context_, rebase_description(firing, context_.node.steps.get_offset()));
   context_.log.run_after(
       {.entry_count = context_.log.get_appended_entry_count()}, [this, source, id = firing.id] {
         lost_handoffs_.erase(id);

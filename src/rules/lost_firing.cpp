@@ -2,6 +2,14 @@
 
 namespace firmdb::rules {
 
+state::Description rebase_description(const state::Firing& firing, Duration step_offset) {
+  state::Description description = decode_bytes<state::Description>(firing.description)
+                                       .value_or(state::Description{firing.decode_info()});
+  description.info.event_time += firing.lineage.step_offset - step_offset;
+  description.info.deadline += firing.lineage.step_offset - step_offset;
+  return description;
+}
+
 void cancel_firing(site::LeaderContext& context, const state::Description& description,
                    Status status, std::string message) {
   const WallTime now = context.node.now.wall;

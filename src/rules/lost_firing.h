@@ -5,6 +5,9 @@
 
 namespace firmdb::rules {
 
+/// Returns the description of `firing`, with its times in the site time of `step_offset`.
+state::Description rebase_description(const state::Firing& firing, Duration step_offset);
+
 /// This shard must be the home of `description`.
 void cancel_firing(site::LeaderContext& context, const state::Description& description,
                    Status status, std::string message);

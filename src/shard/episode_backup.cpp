@@ -4,6 +4,7 @@
 
 #include "program/key.h"
 #include "program/rule_set.h"
+#include "rules/lost_firing.h"
 #include "shard/stream_access.h"
 
 namespace firmdb::shard {
@@ -134,8 +135,9 @@ Row make_episode_row(const state::ShardState& state, const program::Table& table
   return row;
 }
 
-Row make_firing_row(SiteId site, const state::Firing& firing) {
-  return {std::int64_t{site}, to_string(firing.id), firing.description};
+Row make_firing_row(SiteId site, const state::Firing& firing, Duration step_offset) {
+  return {std::int64_t{site}, to_string(firing.id),
+          encode_bytes(rules::rebase_description(firing, step_offset))};
 }
 
 std::optional<state::RestoredEpisodeRecord> make_episode_record(const site::LeaderContext& context,
@@ -235,8 +237,10 @@ void scan_episodes(site::LeaderContext& context, ClientLink& link, const Caller&
   };
   const auto add_step = [&](const state::Firing& firing) {
     if (firing.lineage.is_step() && !firing.lineage.is_shadow()) {
-      byte_count +=
-          reply.rows.emplace_back(encode_bytes(make_firing_row(context.get_site(), firing))).size();
+      byte_count += reply.rows
+                        .emplace_back(encode_bytes(
+                            make_firing_row(context.get_site(), firing, steps.get_offset())))
+                        .size();
     }
   };
   std::size_t slot_count = 0;

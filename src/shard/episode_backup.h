@@ -11,8 +11,9 @@ namespace firmdb::shard {
 /// `step_offset` is that of the episode's steady times.
 Row make_episode_row(const state::ShardState& state, const program::Table& table, ByteView sensor,
                      const state::Episode& episode, Duration step_offset);
-/// Returns the row of protocol::kStepTable for a `firing` that `site` has.
-Row make_firing_row(SiteId site, const state::Firing& firing);
+/// Returns the row of protocol::kStepTable for a `firing` that `site` has. Its times are in the
+/// site time of `step_offset`.
+Row make_firing_row(SiteId site, const state::Firing& firing, Duration step_offset);
 /// Returns nullopt unless `row` is a well-formed row of protocol::kStepTable.
 std::optional<state::Description> decode_step(const Row& row);
 

@@ -34,7 +34,12 @@ Decision OutcomeService::explain_missing_outcome(const TransactionId& id, WallTi
                   "the id is mistyped"}};
   }
   // The client that created an id knows whether it did so before the restore.
-  if (!is_closed && id.get_client_deadline() <= outcomes.max_restored_deadline) {
+  // No source proves how far a lost predecessor's steady time was ahead.
+  const bool may_be_of_predecessor =
+      context_.state.recovery.disk_incarnation != 0 &&
+      !context_.node.is_plausible_deadline(context_.node.get_deadline(id));
+  if (!is_closed &&
+      (id.get_client_deadline() <= outcomes.max_restored_deadline || may_be_of_predecessor)) {
     return {.error = {Reason::kNotRetained,
                       "the transaction may precede the site's restore, and a backup has no "
                       "outcomes"}};

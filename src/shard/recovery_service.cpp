@@ -2,6 +2,7 @@
 
 #include <boost/hana/functional/overload.hpp>
 
+#include "base/timestamp.h"
 #include "shard/state_restore.h"
 #include "shard/stream_access.h"
 
@@ -169,6 +170,9 @@ void RecoveryService::restore_state(const state::RestoreStep& step) {
   if (context.state.recovery.is_loading) {
     load_recovered_rows(context, *parts_.programs.get_catalogs().get_latest(), step.rows);
     parts_.arming.handle_page(context.get_shard(), {.checked_changes = step.arming_changes});
+    if (step.steady_time != WallTime()) {
+      context.log.append_record(state::RestoreRecord{step.steady_time + kMaxTimeout});
+    }
   }
 }
 
@@ -183,8 +187,11 @@ void RecoveryService::admit_shard() {
     skip_timer_periods(context, catalog, context.node.now.wall, true);
   }
   discard_histories(context, catalog);
-  // get_outcome must not report that a lost transaction had no effect.
-  context.log.append_record(state::RestoreRecord{context.node.get_steady_time() + kMaxTimeout});
+  // get_outcome must not report that a lost transaction had no effect. If the predecessor's clock
+  // was ever ahead, its steady time leads this shard's, as the timestamps do.
+  context.log.append_record(state::RestoreRecord{
+      std::max(context.node.get_steady_time(), to_time(context.state.recovery.recovered_at)) +
+      kMaxTimeout});
   context.log.append_record(state::AdmissionRecord{});
 }
 

@@ -61,6 +61,11 @@ bool ReplicatedShard::handle_fence_report(FenceReport report) {
 }
 
 bool ReplicatedShard::handle_later_generation(ShardId sender, const site::Envelope& envelope) {
+  // A shard that knows a predecessor never confirms these files, which have no data to lose.
+  if (takeover_ && state_->catalog.get_version() == 0 && envelope.receiver_incarnation != 0 &&
+      !is_same_shard(node_.id.get_shard(), envelope.receiver_incarnation)) [[unlikely]] {
+    takeover_->echo_deadline = node_.now.monotonic;
+  }
   if (handle_fence_report({sender, envelope.receiver_incarnation})) {
     return true;
   }

@@ -45,6 +45,8 @@ struct RestoreStep {
   /// As in protocol::RestoreEpisodes, but for rules that exist.
   std::vector<Row> rows;
   std::vector<program::CheckedChange> arming_changes;
+  /// The source's last one, in which the predecessor's transaction ids have their deadlines.
+  WallTime steady_time;
 };
 
 /// Aborts slots at their home, like a SettleStep. The source may have their writes, so their

@@ -148,6 +148,66 @@ TEST_F(RecoveryReportTest, BackupOfAnotherClusterWithTheSameIncarnationIsRefused
   expect_refusal({3}, backup_source, "another cluster");
 }
 
+TEST_F(RecoveryReportTest, NewNodesWithUnverifiedFilesAreRecovered) {
+  destroy_site(3);
+  run_for(1s);
+  for (Node* const node : cluster.list_replicas(3)) {
+    DiskImage image = node->get_disk().get_image();
+    image.file_state.status = replication::FileStatus::kUnverified;
+    faults.replace_disk(*node, std::move(image), 200ms);
+  }
+  run_for(2s);
+  recover_sites({3}, kNoSource);
+  commit_sql(0, "INSERT INTO feeder VALUES (3, 9, 1)");
+}
+
+/// The clocks of site 3 are 8 hours ahead for a second.
+class SteppedSiteRecoveryTest : public RecoveryReportTest {
+ public:
+  static constexpr Duration kStep = std::chrono::hours(8);
+
+  SteppedSiteRecoveryTest() {
+    define(R"(CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw > 100 DO ALSO
+              SELECT trigger_transaction(shed(3, 0, 1), hold_off => '1s'))");
+    faults.step_clocks(cluster.list_nodes_at(3), kStep, 1s);
+    run_for(500ms);
+    reconnect_clients();
+    publish_flow(3, 0, 200, -kStep);
+    run_for(4s);
+    reconnect_clients();
+    publish_flow(3, 0, 50);
+    EXPECT_EQ(get_load(3, 0), kInitialLoad - 1);
+  }
+
+  void recover_from_replica() {
+    const SourceFactory replica = copy_replicas({&get_leader(3)});
+    destroy_site(3);
+    recover_sites({3}, replica);
+    run_for(500ms);
+    reconnect_clients();
+  }
+};
+
+TEST_F(SteppedSiteRecoveryTest, CommitIsNotDenied) {
+  const Submission submission = commit_sql(3, "CALL shed_pair(1, 1)");
+  recover_from_replica();
+  EXPECT_EQ(fetch_outcome(submission.id).decision.error.reason, Reason::kNotRetained);
+}
+
+TEST_F(SteppedSiteRecoveryTest, EndedHoldOffStaysEnded) {
+  recover_from_replica();
+  publish_flow(3, 0, 200);
+  run_for(200ms);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 2);
+}
+
+TEST_F(SteppedSiteRecoveryTest, ReportDatesTheBackupByItsSiteTime) {
+  write_backup();
+  const WallTime saved_at = cluster.get_time();
+  destroy_site(1);
+  EXPECT_LE(recover_sites({1}, backup_source).source_times.at(get_first_shard(1)), saved_at);
+}
+
 TEST_F(RecoveryReportTest, CallOfAnOldNodeRaisesAWarning) {
   destroy_site(3);
   recover_sites({3}, kNoSource);

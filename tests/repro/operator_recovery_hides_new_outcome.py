@@ -28,7 +28,7 @@ def check_outcome(case: Case) -> None:
         try:
             client.execute_sql("INSERT INTO feeder VALUES (2)", timeout=0.5)
             raise RuntimeError("the insert committed without its site")
-        except case.firmdb.OutcomeUnknownError as error:
+        except (case.firmdb.OutcomeUnknownError, case.firmdb.RefusedError) as error:
             transaction_id = error.transaction_id
     cluster.start_nodes(LOST_NODE)
     assert cluster.wait_until_healthy()
