@@ -277,7 +277,7 @@ void bind_table_scanner(py::module_& module) {
         return invoke_without_gil([&] { return std::make_unique<Self>(client, table); });
       }))
       .def("read_page", [](Self& self) -> py::object {
-        const auto rows = self.invoke_method(&session::TableScanner::read_page);
+        const auto rows = self.invoke_method(&session::TableScanner::read_uniform_page);
         return rows ? py::object(to_python(*rows)) : py::none();
       });
 }

@@ -133,6 +133,7 @@ class Core final : public ClientCore {
                                           !home->transactions.is_open(id)},
         adapt_callback(std::move(callback), [this, id, home](protocol::OutcomeReply& reply) {
           Decision& decision = reply.outcome.decision;
+          context_.observe_decision(id.get_home(), decision);
           if (decision.error.reason == Reason::kNoEffect && home != nullptr &&
               has_created(id, home->lost_ticket_count)) {
             decision = {Status::kOutcomeUnknown,
@@ -472,6 +473,7 @@ class Core final : public ClientCore {
         context_.observe_timestamp(message.clock);
         streams_.handle_batch(shard, session, message);
       } else if constexpr (std::is_same_v<Message, protocol::PublishReply>) {
+        context_.observe_timestamp(message.clock);
         if (get_site(shard) == context_.get_options().home_site) {
           context_.observe_home_timestamp(message.clock);
         }

@@ -91,6 +91,13 @@ class Context {
     min_timestamp_ = std::max(min_timestamp_, timestamp);
   }
   [[nodiscard]] Timestamp get_min_timestamp() const { return min_timestamp_; }
+  /// The same for a `decision` of a transaction of `site`, if it is a commit.
+  void observe_decision(SiteId site, const Decision& decision) {
+    if (decision.status == Status::kCommitted) {
+      site == options_.home_site ? observe_home_timestamp(decision.timestamp)
+                                 : observe_timestamp(decision.timestamp);
+    }
+  }
   /// The same for a commit or a sample at the home site.
   void observe_home_timestamp(Timestamp timestamp) {
     observe_timestamp(timestamp);

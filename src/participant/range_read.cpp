@@ -147,11 +147,6 @@ bool is_omitted(const RangeRead& read, ByteView key, const state::Version& versi
             version.timestamp <= read.store.sensors.get_newest_expired_version() ||
             version.expires_at + filter->stored_expiry_offset <= read.steady_time);
   }
-  if (std::holds_alternative<program::HistoryRange>(read.sample_filter)) {
-    return read.earlier_read_at >= read.store.get_oldest_readable() &&
-           is_history_closed(read,
-                             read.store.sensors.find_version(key, version, *read.earlier_read_at));
-  }
   const auto* filter = std::get_if<program::OldSamples>(&read.sample_filter);
   if (filter == nullptr || is_old_sample(version, *filter)) {
     return false;
@@ -182,6 +177,13 @@ program::StoredRow read_sensor(RangeRead& read, ByteView key, const state::Versi
   program::StoredRow result{version.row, version.timestamp, convert_expiry(read, version)};
   if (entry != nullptr) {
     apply_intents(read, *entry, result, scratch);
+  }
+  // Later samples do not change a closed range, but a retirement makes it unreadable.
+  if (read.earlier_read_at && !result.row.empty() &&
+      std::holds_alternative<program::HistoryRange>(read.sample_filter) &&
+      *read.earlier_read_at >= read.store.get_oldest_readable() &&
+      is_history_closed(read, sensors.find_version(key, version, *read.earlier_read_at))) {
+    result.version = std::min(result.version, *read.earlier_read_at);
   }
   return result;
 }

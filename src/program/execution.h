@@ -33,6 +33,9 @@ struct SymbolicCell {
   Datum value;
 };
 
+/// The times of the first and the last sample that count for max_sample_spread, if there is one.
+using HistoryUse = std::optional<std::pair<WallTime, WallTime>>;
+
 /// The first failure is kept in `error`. A function that fails returns an unknown datum, which
 /// propagates like one that awaits a row, so callers need no separate error path.
 /// Invariant: a run that reads rows never clears `error`, because its caches and effects have been
@@ -65,6 +68,10 @@ struct Execution {
   /// Whether SELECT may yield symbolic values. A program that cannot write gains nothing by it.
   bool can_defer_selects = false;
   bool needs_paging = false;
+  /// A procedure with max_sample_spread has started.
+  bool has_sample_spread = false;
+  /// Only then: for the indexes in Effects::readings of the scans of history relations.
+  absl::flat_hash_map<std::size_t, HistoryUse> history_uses;
   /// See predict_triggers().
   bool is_predicting = false;
   std::size_t step_count = 0;

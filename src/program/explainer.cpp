@@ -125,6 +125,12 @@ std::vector<ResultColumn> list_explanation_columns() {
 ExecutionResult explain_program(const Program& program, const Row& arguments,
                                 const ExecutionContext& context, ReadSource& source,
                                 const Effects& effects) {
+  if (!context.is_final) {
+    return {ExecutionStatus::kFailed,
+            {Reason::kInvalidRequest,
+             "EXPLAIN would lock the rows that it reads in an interactive transaction; run it as a "
+             "transaction of its own"}};
+  }
   ExplainedRun run{.home = context.transaction != nullptr ? context.transaction->id.get_home()
                                                           : SiteId{0}};
   CellPredictions predictions;

@@ -35,12 +35,4 @@ inline bool is_range_closed(const HistoryRange& range, ByteView latest) {
   return !latest.empty() && decode_sample_time(latest, range.time_column) >= range.last_time;
 }
 
-/// Invariant (P3): history only grows at its end, so such `rows` are the same at any later
-/// timestamp, and need no validation.
-inline bool is_closed_history(const ReadRequest& request, const StoredRows& rows) {
-  const auto* range = std::get_if<HistoryRange>(&request.sample_filter);
-  return range != nullptr && request.range.is_point() && !rows.empty() &&
-         is_range_closed(*range, rows.front().row);
-}
-
 }  // namespace firmdb::program

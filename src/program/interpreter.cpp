@@ -6,10 +6,10 @@
 #include "program/guards.h"
 #include "program/operators.h"
 #include "program/queries.h"
-#include "program/readings.h"
 #include "program/record_fields.h"
 #include "program/row_store.h"
 #include "program/rule_arming.h"
+#include "program/sample_spread.h"
 #include "program/speculation.h"
 #include "program/statement_trace.h"
 #include "program/triggers.h"
@@ -265,11 +265,11 @@ void run_code(Execution& execution, const Code& code, Datum* variables) {
                         kMaxCallDepth);
     return;
   }
-  const UsedReadings& readings = execution.effects->readings;
-  const std::size_t first_reading_index = readings.size();
+  const std::size_t first_reading_index = execution.effects->readings.size();
   if (code.max_sample_spread) {
     // A subquery with a cached result would not record its readings again.
     execution.store->end_statement();
+    execution.has_sample_spread = true;
   }
   Datum* const caller_variables = std::exchange(execution.variables, variables);
   ++execution.call_depth;
@@ -277,8 +277,7 @@ void run_code(Execution& execution, const Code& code, Datum* variables) {
   --execution.call_depth;
   execution.variables = caller_variables;
   if (code.max_sample_spread) {
-    check_sample_spread(execution, std::span(readings).subspan(first_reading_index),
-                        *code.max_sample_spread);
+    check_used_samples(execution, first_reading_index, *code.max_sample_spread);
   }
 }
 

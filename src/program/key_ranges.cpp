@@ -7,6 +7,7 @@
 #include "program/evaluator.h"
 #include "program/history_scan.h"
 #include "program/key.h"
+#include "program/listed_keys.h"
 #include "program/operators.h"
 #include "program/template_recorder.h"
 
@@ -378,7 +379,7 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   if (!scan.is_for_update) {
     narrow_ranges(execution, *scan.table, scan.columns, false, plan);
   }
-  return true;
+  return scan.listed_keys.empty() || append_listed_reads(execution, scan, plan);
 }
 
 UsedColumns make_column_filter(const Table& table, ColumnMask columns) {

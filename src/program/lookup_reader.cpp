@@ -2,6 +2,7 @@
 
 #include "program/history_rows.h"
 #include "program/key.h"
+#include "program/paged_scan.h"
 #include "program/row_store.h"
 
 namespace firmdb::program {
@@ -68,15 +69,18 @@ LookupReader::Window* LookupReader::find_or_add_window(const Table& table,
         entry->second.request.sample_filter = request.sample_filter;
       }
       entry->second.request.shard_index = request.shard_index;
-      entry->second.rows = execution_.store->request_rows(entry->second.request);
+      request_window(entry->second);
     }
     for (auto& [key, window] : windows) {
-      if (!window.rows) {
+      if (!window.rows && !window.is_refused) {
         return &window;
       }
     }
     const auto above = windows.upper_bound(request.range.begin);
     Window& below = std::prev(above)->second;
+    if (below.is_refused) {
+      return nullptr;
+    }
     if (request.range.begin < below.get_end()) {
       return request.range.end <= below.get_end() ? &below : nullptr;
     }
@@ -85,6 +89,19 @@ LookupReader::Window* LookupReader::find_or_add_window(const Table& table,
     if (windows.size() == kMaxWindows || windows.contains(begin)) {
       return nullptr;
     }
+  }
+}
+
+void LookupReader::request_window(Window& window) {
+  const PagedScans* const scans = execution_.context->paged_scans;
+  const ReadAhead verdict = scans != nullptr && scans->check_read_ahead
+                                ? scans->check_read_ahead(window.request)
+                                : ReadAhead::kAllowed;
+  window.is_refused = verdict == ReadAhead::kRefused;
+  if (verdict == ReadAhead::kAllowed) {
+    window.rows = execution_.store->request_rows(window.request);
+  } else if (verdict == ReadAhead::kUndecided) {
+    execution_.store->mark_pending();
   }
 }
 

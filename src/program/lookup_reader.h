@@ -33,6 +33,8 @@ class LookupReader {
     std::vector<const char*> row_starts;
     /// The row after those of the last lookup. With ascending keys, it is often the next match.
     std::size_t next_index = 0;
+    /// It was not requested, so its keys are read one by one.
+    bool is_refused = false;
 
     [[nodiscard]] ByteView get_end() const;
   };
@@ -43,6 +45,7 @@ class LookupReader {
   Window* find_sensor_range(const ReadRequest& request);
   /// Returns a window that covers `request` or has not arrived, or else nullptr.
   Window* find_or_add_window(const Table& table, const ReadRequest& request);
+  void request_window(Window& window);
   StoredRows find_rows(const Table& table, Window& window, const ReadRequest& request);
 
   Execution& execution_;

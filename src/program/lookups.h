@@ -27,6 +27,8 @@ struct Lookups {
   /// The elements of the long arrays that = ANY has searched, by the address of their text. A set
   /// is empty until the second search.
   absl::flat_hash_map<const char*, absl::flat_hash_set<std::string_view>> array_tokens;
+  /// The requests that split_frames() has added.
+  std::size_t extra_frame_read_count = 0;
   /// The transaction's writes before the running statement, if Query::reads_own_table.
   std::optional<std::vector<Write>> earlier_writes;
 };

@@ -2,6 +2,7 @@
 // query needs of them, and requests the next ones: journal/paged-scans.md.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "program/scan.h"
@@ -9,6 +10,13 @@
 namespace firmdb::program {
 
 class PagedScan;
+
+enum class ReadAhead : std::uint8_t {
+  kAllowed,
+  /// It depends on the size of key ranges that have not arrived.
+  kUndecided,
+  kRefused,
+};
 
 /// Outlives the runs, and is used by one at a time. It points into their Program.
 struct PagedScans {
@@ -18,6 +26,8 @@ struct PagedScans {
   std::size_t allocated_bytes = 0;
   /// The distinct read requests of all runs. The ReadSource counts and limits them.
   std::size_t request_count = 0;
+  /// If set for a run: whether the transaction can afford a key range that it may not need.
+  std::function<ReadAhead(const ReadRequest&)> check_read_ahead;
 };
 
 /// Whether an earlier run has started this scan, and so released its first rows.

@@ -38,12 +38,51 @@ struct KeyPattern {
   }
 };
 
+struct Subquery;
+struct Scan;
+
+/// `value`, or if `list` is set and `value` is not NULL, that column of each row of an IN subquery.
+struct ListedValue {
+  const Expression* value = nullptr;
+  const Subquery* list = nullptr;
+  std::size_t list_column = 0;
+};
+
+/// Full keys that subqueries give. Those that the scan's patterns include must have readings.
+struct ListedKeys {
+  /// The site, and then Table::key_columns. The values of one subquery are from the same row.
+  std::vector<ListedValue> values;
+  /// The scan would read any site that they name, so that site must exist.
+  bool requires_sites = false;
+};
+
+/// Times that a scan's filter compares the time column with. A plain value may be an array.
+struct NamedFrames {
+  ListedValue times;
+  /// On the key and the time. Where they hold, a sensor must have a sample.
+  ExpressionList conditions;
+};
+
+/// A history relation that a later step joins on the time.
+struct JoinedHistory {
+  /// Its samples in the range of this one. Its joined row has the key of this one's sensor.
+  std::shared_ptr<const Scan> scan;
+  /// Of this relation in the joined row, and of that row.
+  std::size_t first_cell = 0;
+  std::size_t cell_count = 0;
+  /// This relation is the first table of its query.
+  bool is_first = false;
+};
+
 /// The conditions on the time column of a history relation.
 struct SampleTimes {
   std::vector<KeyBound> lower_bounds;
   std::vector<KeyBound> upper_bounds;
   /// The values of `=` or IN. Each sensor must have a sample at each of these times.
   ExpressionList frames;
+  /// Without `frames`: the times within the bounds at which a sensor must have a sample.
+  std::vector<NamedFrames> named_frames;
+  std::vector<JoinedHistory> joined_histories;
 
   [[nodiscard]] bool has_start() const { return !lower_bounds.empty() || !frames.empty(); }
 };
@@ -52,6 +91,7 @@ struct Scan {
   const Table* table = nullptr;
   /// The scan reads their union.
   std::vector<KeyPattern> patterns;
+  std::vector<ListedKeys> listed_keys;
   /// Conditions without columns that precede a computed key. Unless they hold, no key is evaluated.
   const Expression* precondition = nullptr;
   /// What `patterns` leave of the WHERE clause. For a reading table, the conditions on key columns

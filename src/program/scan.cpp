@@ -1,11 +1,13 @@
 #include "program/scan.h"
 
 #include "program/evaluator.h"
-#include "program/history_scan.h"
+#include "program/frame_reads.h"
 #include "program/key.h"
 #include "program/queries.h"
 #include "program/readings.h"
+#include "program/required_frames.h"
 #include "program/row_store.h"
+#include "program/sample_spread.h"
 
 namespace firmdb::program {
 namespace {
@@ -20,6 +22,8 @@ namespace {
     keys.emplace(row.cells[table.site_column].integer, encode_key(table, row.cells));
   }
   bool is_known = execution.charge_steps(rows.size());
+  const bool has_row_limit = std::ranges::any_of(
+      plan, [](const PlannedRead& read) { return read.request.row_limit != 0; });
   std::vector<ReadRequest> missing;
   for (const PlannedRead& read : plan) {
     const ReadRequest& request = read.request;
@@ -27,7 +31,8 @@ namespace {
       continue;
     }
     // A row limit may have ended the covering range before the key.
-    if (RowList found; !execution.store->read_rows(table, request, scan.columns, found)) {
+    if (RowList found;
+        has_row_limit && !execution.store->read_rows(table, request, scan.columns, found)) {
       is_known = false;
     } else if (found.empty()) {
       missing.push_back(request);
@@ -128,6 +133,10 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
       report_missing_reading(execution, scan, request);
     }
   };
+  std::vector<HistoryRange> frame_ranges;
+  if (scan.history != nullptr && scan.history->frames.size() > 1 && !plan.empty()) [[unlikely]] {
+    frame_ranges = split_frames(execution, scan, plan);
+  }
   bool is_known = true;
   for (const PlannedRead& read : plan) {
     if (read.is_covered) [[unlikely]] {
@@ -135,7 +144,9 @@ FetchStatus fetch_plan(Execution& execution, const Scan& scan, std::span<const P
     }
     const std::size_t previous_count = rows.size();
     ByteView next_key;
-    if (!execution.store->read_rows(*scan.table, read.request, scan.columns, rows, &next_key)) {
+    if (!(frame_ranges.empty()
+              ? execution.store->read_rows(*scan.table, read.request, scan.columns, rows, &next_key)
+              : read_frames(execution, scan, read.request, frame_ranges, rows, next_key))) {
       is_known = false;
     } else if (scan.requires_readings() && read.is_named && rows.size() == previous_count) {
       handle_missing_reading(read.request);
@@ -192,10 +203,16 @@ void request_named_rows(Execution& execution, const Scan& scan) {
 
 bool filter_rows(Execution& execution, const Scan& scan, RowList& rows, std::size_t row_limit) {
   if (scan.needs_stored_rows()) [[unlikely]] {
-    return expand_sensor_rows(execution, scan, rows) &&
-           keep_matches(execution, rows, row_limit, [&](const RowView& row) {
-             return evaluate_filter(execution, scan.filter, row.cells);
-           });
+    const std::size_t first_reading_index = execution.effects->readings.size();
+    if (!expand_with_required_frames(execution, scan, rows)) {
+      return false;
+    }
+    if (execution.has_sample_spread && scan.history != nullptr) {
+      record_history_uses(execution, scan, first_reading_index, rows);
+    }
+    return keep_matches(execution, rows, row_limit, [&](const RowView& row) {
+      return evaluate_filter(execution, scan.filter, row.cells);
+    });
   }
   return keep_matches(execution, rows, row_limit,
                       [&](const RowView& row) { return filter_row(execution, scan, row); });

@@ -1,5 +1,7 @@
 #include "program/subquery.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "program/evaluator.h"
 #include "program/lookups.h"
 #include "program/queries.h"
@@ -47,12 +49,18 @@ SubqueryResult run_subquery(Execution& execution, const Subquery& subquery) {
 }
 
 /// Returns nullptr if the subquery fails or one of its inputs is unknown.
-const SubqueryResult* find_or_run_subquery(Execution& execution, const Subquery& subquery) {
+const SubqueryResult* find_or_run_subquery(Execution& execution, const Subquery& subquery,
+                                           const Datum* outer_values) {
+  Lookups& lookups = execution.store->get_lookups();
+  const absl::Cleanup restore_values =
+      [&lookups, enclosing = std::exchange(lookups.outer_values, outer_values)] {
+        lookups.outer_values = enclosing;
+      };
   ByteWriter inputs;
   if (!encode_query_inputs(execution, *subquery.query, inputs)) {
     return nullptr;
   }
-  auto& results = execution.store->get_lookups().subquery_results;
+  auto& results = lookups.subquery_results;
   std::pair key(subquery.query.get(), Bytes(inputs.get_view()));
   if (const auto entry = results.find(key); entry != results.end()) {
     return &entry->second;
@@ -93,10 +101,7 @@ Datum evaluate_subquery(Execution& execution, const Subquery& subquery, const Da
   if (!resolve_cells(execution, operands)) {
     return make_unknown();
   }
-  Lookups& lookups = execution.store->get_lookups();
-  const Datum* const enclosing_values = std::exchange(lookups.outer_values, operands.data());
-  const SubqueryResult* const result = find_or_run_subquery(execution, subquery);
-  lookups.outer_values = enclosing_values;
+  const SubqueryResult* const result = find_or_run_subquery(execution, subquery, operands.data());
   if (result == nullptr) {
     return make_unknown();
   }
@@ -104,6 +109,19 @@ Datum evaluate_subquery(Execution& execution, const Subquery& subquery, const Da
              ? test_membership(execution, operands.subspan(subquery.query->outer_value_count),
                                *result)
              : result->value;
+}
+
+std::optional<std::span<const Datum* const>> list_subquery_rows(Execution& execution,
+                                                                const Subquery& subquery) {
+  auto* const outer_values = execution.arena.allocate_array<Datum>(subquery.operands.size());
+  for (std::size_t index = 0; index < subquery.query->outer_value_count; ++index) {
+    outer_values[index] = evaluate_exactly(execution, *subquery.operands[index]);
+  }
+  const SubqueryResult* const result = find_or_run_subquery(execution, subquery, outer_values);
+  if (result == nullptr || !result->value.is_known()) {
+    return std::nullopt;
+  }
+  return result->rows;
 }
 
 }  // namespace firmdb::program

@@ -152,7 +152,7 @@ struct PublishReply {
   std::vector<std::uint32_t> early_indexes;
   /// The ignored rows that had expired.
   std::uint32_t expired_count = 0;
-  /// At a site with several shards: at least the versions of the rows. The client's next
+  /// At least the versions of the rows, or 0 from an earlier release. The client's next
   /// transaction may run at a shard whose clock is behind.
   Timestamp clock{};
   /// The client should send fewer requests for this table.

@@ -128,6 +128,7 @@ class Session {
                                   Frontend& frontend);
   void execute_definitions(std::string_view script, Frontend& frontend);
   void apply_definitions(std::string_view script, Frontend& frontend);
+  ResultSet explain_outside_block(const sql::Statement& statement, Row parameters);
   ResultSet execute_query(const sql::Statement& statement, Row parameters, Frontend& frontend);
   static void warn_of_failed_sensors(const Decision& decision, Frontend& frontend);
   std::uint64_t execute_copy(sql::CopyOptions options, Frontend& frontend);

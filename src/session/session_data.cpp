@@ -28,6 +28,9 @@ ResultSet Session::execute_query(const sql::Statement& statement, Row parameters
       }
     }
   }
+  if (block_ && statement.command_tag == "EXPLAIN") {
+    return explain_outside_block(statement, std::move(parameters));
+  }
   if (block_) {
     Transaction& transaction = get_transaction();
     Result<ResultSet> result = transaction.execute_statement(statement.text, std::move(parameters));

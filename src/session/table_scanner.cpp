@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <span>
 
 #include "protocol/client_messages.h"
 #include "session/sql_error.h"
@@ -60,6 +61,21 @@ std::optional<std::vector<Row>> TableScanner::read_page() {
     request_page(site_, std::move(page.next_key));
   }
   return std::move(page.rows);
+}
+
+std::optional<std::vector<Row>> TableScanner::read_uniform_page() {
+  std::optional<std::vector<Row>> rows = read_page();
+  for (Row& row : rows ? std::span(*rows) : std::span<Row>()) {
+    // Each site returns the columns of its present catalog.
+    column_count_ = column_count_.value_or(row.size());
+    if (row.size() < *column_count_) {
+      throw SqlError(Error{
+          Reason::kCatalogChanged,
+          fmt::format("a site lacks a column that was added to {}; repeat the scan", table_)});
+    }
+    row.resize(*column_count_);
+  }
+  return rows;
 }
 
 }  // namespace firmdb::session

@@ -17,6 +17,8 @@ class TableScanner {
   /// Returns the next rows in site order, then key order within a shard; nullopt at the end.
   /// The caller may pause for any time, since a thread renews the snapshot.
   std::optional<std::vector<Row>> read_page();
+  /// The same for a caller without the catalog: every row has the columns of the first one.
+  std::optional<std::vector<Row>> read_uniform_page();
 
  private:
   void request_page(SiteId site, std::string start_key);
@@ -27,6 +29,8 @@ class TableScanner {
   std::string table_;
   std::uint32_t table_id_ = 0;
   Timestamp timestamp_{};
+  /// Of the first row of read_uniform_page().
+  std::optional<std::size_t> column_count_;
   std::atomic<SiteId> site_ = 0;
   /// The next page of each site.
   std::vector<Future<Result<ScanPage>>> pages_;

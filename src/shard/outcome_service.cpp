@@ -6,6 +6,7 @@
 #include "program/rule_set.h"
 #include "shard/id_fence.h"
 #include "shard/stream_access.h"
+#include "state/late_results.h"
 
 namespace firmdb::shard {
 namespace {
@@ -92,6 +93,12 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
        refusal = caller.refusal != nullptr ? caller.refusal->message : std::string()] {
         std::optional<Outcome> outcome = context_.state.outcomes.find_outcome(request.id);
         const bool is_in_stream = outcome.has_value();
+        if (outcome && outcome->decision.error.reason == Reason::kResultUnavailable &&
+            !state::is_result_awaited(context_.state, request.id)) {
+          outcome->decision.error.message =
+              "the transaction has committed, but the site no longer retains the values of its "
+              "RETURNING clause";
+        }
         if (!is_in_stream && !request.id.is_from_client() &&
             can_read_table(*role, program::kEventsTable) &&
             coordinator_.find_transaction(request.id) == nullptr) {
@@ -110,7 +117,8 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
         } else if (is_in_stream &&
                    get_access(*role, *catalog, context_.state, protocol::StreamKind::kOutcomes,
                               context_.state.outcomes.find_sequence(request.id).value()) !=
-                       Access::kVisible) {
+                       Access::kVisible &&
+                   !state::is_late_owner(context_.state.outcomes, request.id, role->name)) {
           // Whoever knows a client's id may learn how the transaction ended, but not its data.
           const Decision& full = outcome->decision;
           outcome = {.info = {request.id},

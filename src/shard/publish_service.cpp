@@ -162,9 +162,7 @@ void PublishService::release_replies() {
        awaiting_log_.pop_front()) {
     pacing_.finish_request(awaiting_log_.front().peer, context_.node.now.monotonic,
                            context_.log.get_latency());
-    if (context_.node.topology.get_shard_count(context_.get_site()) > 1) {
-      awaiting_log_.front().reply.clock = context_.log.get_clock();
-    }
+    awaiting_log_.front().reply.clock = context_.log.get_clock();
     if (!backlogged_ids_.empty()) {
       backlogged_ids_.erase({awaiting_log_.front().peer, awaiting_log_.front().reply.request_id});
     }

@@ -4,6 +4,7 @@
 
 #include "sql/join_order.h"
 #include "sql/key_predicates.h"
+#include "sql/named_values.h"
 #include "sql/sample_times.h"
 
 namespace firmdb::sql {
@@ -64,6 +65,12 @@ bool depends_on_joined_row(const program::KeyPattern& pattern) {
          absl::c_any_of(std::array{pattern.site, pattern.lower_site.value, pattern.upper_site.value,
                                    pattern.lower.value, pattern.upper.value},
                         has_joined_column);
+}
+
+bool has_joined_value(const program::ListedKeys& keys) {
+  return absl::c_any_of(keys.values, [](const program::ListedValue& key) {
+    return has_joined_column(key.value) || has_joined_column(key.list);
+  });
 }
 
 bool has_joined_time(const program::SampleTimes& times) {
@@ -127,11 +134,14 @@ class JoinPlanner {
         require_time_sources(index, candidates.back());
       }
     }
-    for (const std::size_t index : choose_join_order(candidates)) {
+    const ExpressionList conjuncts = clause_.conditions.conjuncts;
+    const std::vector<std::size_t> order = choose_join_order(candidates);
+    for (const std::size_t index : order) {
       query.joins.push_back(plan_table(
           index, make_scan(sources_[index], fresh_tables[index], last_known_columns[index])));
       query.joins.back().scan.skips_unreachable_sites = reachable_tables[index];
     }
+    require_joined_frames(conjuncts, order, query);
     query.scan = std::move(query.joins.front().scan);
     query.first_cell = query.joins.front().first_cell;
     query.joins.erase(query.joins.begin());
@@ -231,24 +241,139 @@ class JoinPlanner {
     return sources_[index].first_cell + sources_[index].table->time_column;
   }
 
-  /// Makes a history relation whose range has no start of its own follow the tables that give one.
+  /// Returns the history relations whose times `conjunct` equates, or an empty set.
+  [[nodiscard]] TableSet list_aligned_tables(const Expression* conjunct) const {
+    const auto is_history_time = [&](const Expression* operand) {
+      if (!is_column(operand)) {
+        return false;
+      }
+      const std::size_t index = get_source_index(sources_, operand->index);
+      return sources_[index].is_history && operand->index == get_time_cell(index) &&
+             !clause_.left_join_conditions[index];
+    };
+    return conjunct->operation == Operation::kEqual &&
+                   absl::c_all_of(conjunct->operands, is_history_time)
+               ? list_tables(conjunct)
+               : TableSet();
+  }
+
+  /// Whether `expression` uses a column of the table `index` outside its primary key.
+  [[nodiscard]] bool uses_other_columns(const Expression* expression, std::size_t index) const {
+    if (is_column(expression)) {
+      return list_tables(expression)[index] &&
+             !absl::c_linear_search(sources_[index].table->primary_key,
+                                    expression->index - sources_[index].first_cell);
+    }
+    return absl::c_any_of(expression->operands, [&](const Expression* operand) {
+      return uses_other_columns(operand, index);
+    });
+  }
+
+  /// Of the relations that are joined on their times, the first is read as a range, and names the
+  /// frames of the others. This makes them name its frames too. `query.joins` has all of `order`.
+  void require_joined_frames(const ExpressionList& conjuncts, std::span<const std::size_t> order,
+                             Query& query) {
+    for (std::size_t step = 0; step < order.size(); ++step) {
+      const program::Scan& first = query.joins[step].scan;
+      if (first.history == nullptr || !first.history->frames.empty() ||
+          !first.requires_readings()) {
+        continue;
+      }
+      TableSet aligned = TableSet().set(order[step]);
+      for (std::size_t pass = step + 1; pass < order.size(); ++pass) {
+        for (const Expression* conjunct : conjuncts) {
+          const TableSet tables = list_aligned_tables(conjunct);
+          aligned |= (tables & aligned).any() ? tables : TableSet();
+        }
+      }
+      for (std::size_t later = step + 1; later < order.size(); ++later) {
+        if (!aligned[order[later]]) {
+          continue;
+        }
+        if (auto scan = plan_joined_history(conjuncts, order.first(later + 1), step, *first.history,
+                                            query.joins[later].scan)) {
+          first.history->joined_histories.push_back(
+              {std::move(scan), sources_[order[step]].first_cell, query.cell_count, step == 0});
+        }
+      }
+    }
+  }
+
+  /// Returns JoinedHistory::scan for the last table of `order`, whose join has `joined_scan`.
+  /// `times` are those of the table at `first_step`.
+  std::shared_ptr<const program::Scan> plan_joined_history(const ExpressionList& conjuncts,
+                                                           std::span<const std::size_t> order,
+                                                           std::size_t first_step,
+                                                           const program::SampleTimes& times,
+                                                           const program::Scan& joined_scan) {
+    const std::size_t index = order.back();
+    const Table& table = *sources_[index].table;
+    TableSet known = TableSet().set(index);
+    TableSet joined = known;
+    for (std::size_t step = 0; step < order.size(); ++step) {
+      joined.set(order[step]);
+      known[order[step]] = known[order[step]] || step <= first_step;
+    }
+    ExpressionList own_conjuncts;
+    for (const Expression* conjunct : conjuncts) {
+      const TableSet tables = list_tables(conjunct);
+      if (!tables[index] || !is_subset(tables, joined)) {
+        continue;
+      }
+      if (is_subset(tables, known) && !uses_other_columns(conjunct, order[first_step])) {
+        own_conjuncts.push_back(localize_expression(conjunct, index));
+      } else if (!uses_other_columns(conjunct, index)) {
+        // The sensors that it selects are unknown at the first relation.
+        reject_omission(scope_, conjunct->position, "frame", *sources_[order[first_step]].table);
+        return nullptr;
+      }
+    }
+    const Expression* const time = make_column(scope_, Type::kTimestamp, table.time_column, 0);
+    const auto add_bound = [&](const program::KeyBound& bound, ExpressionList operands) {
+      own_conjuncts.push_back(
+          make_operation(scope_, bound.is_inclusive ? Operation::kLessOrEqual : Operation::kLess,
+                         Type::kBoolean, std::move(operands)));
+    };
+    for (const program::KeyBound& bound : times.lower_bounds) {
+      add_bound(bound, {bound.value, time});
+    }
+    for (const program::KeyBound& bound : times.upper_bounds) {
+      add_bound(bound, {time, bound.value});
+    }
+    const auto scan = std::make_shared<program::Scan>(
+        make_scan(sources_[index], joined_scan.skips_stale_readings, nullptr));
+    scan->reads_failed_sensors = joined_scan.reads_failed_sensors;
+    scan->skips_unreachable_sites = joined_scan.skips_unreachable_sites;
+    plan_scan(scope_, std::move(own_conjuncts), *scan);
+    return scan;
+  }
+
+  /// Makes a history relation follow the tables that name its frames, and if its range has no start
+  /// of its own, those that give one.
   void require_time_sources(std::size_t index, JoinCandidate& candidate) {
     const std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
     ExpressionList own_conjuncts;
     TableSet other_tables;
+    TableSet frame_tables;
     for (const Expression* conjunct : (left_join ? *left_join : clause_.conditions).conjuncts) {
       if (uses_cell(*conjunct, get_time_cell(index))) {
         const TableSet tables = list_tables(conjunct).reset(index);
         other_tables |= tables;
         if (tables.none()) {
           own_conjuncts.push_back(localize_expression(conjunct, index));
+        } else if (list_aligned_tables(conjunct).none() &&
+                   !list_named_frames(scope_, make_scan(sources_[index], true, nullptr),
+                                      {localize_expression(conjunct, index)})
+                        .empty()) {
+          frame_tables |= tables;
         }
       }
     }
-    if (!take_sample_times(*candidate.table, own_conjuncts).has_start()) {
+    const bool has_start = take_sample_times(*candidate.table, own_conjuncts).has_start();
+    if (!has_start || frame_tables.any()) {
       FixedColumns& columns = candidate.required_keys.emplace_back();
       for (const ColumnIndex column : candidate.table->primary_key) {
-        columns.emplace_back(column, other_tables);
+        columns.emplace_back(column, has_start ? frame_tables : other_tables);
       }
     }
   }
@@ -258,7 +383,7 @@ class JoinPlanner {
     ExpressionList conjuncts = clause_.conditions.conjuncts;
     collect_conjuncts(join.result_filter, conjuncts);
     for (const Expression* conjunct : conjuncts) {
-      check_range_start(join.scan, *conjunct, get_time_cell(index));
+      check_range_start(scope_, join.scan, *conjunct, get_time_cell(index));
     }
   }
 
@@ -284,6 +409,15 @@ class JoinPlanner {
     }
     if (condition->operation == Operation::kOr) {
       return absl::c_all_of(condition->operands, rejects);
+    }
+    if (condition->operation == Operation::kArrayContains) {
+      return is_strict(condition->operands[1], index);
+    }
+    if (condition->operation == Operation::kSubquery) {
+      const auto& subquery = static_cast<const program::Subquery&>(*condition);
+      return std::ranges::any_of(
+          std::span(subquery.operands).subspan(subquery.query->outer_value_count),
+          [&](const Expression* subject) { return is_strict(subject, index); });
     }
     if (condition->operation == Operation::kNot) {
       // IS NOT NULL, IS TRUE and IS FALSE.
@@ -409,9 +543,11 @@ class JoinPlanner {
       }
       if (is_full_key(table, columns, TableSet().set()) && !absl::c_linear_search(keys, columns)) {
         keys.push_back(std::move(columns));
-        check_limit(keys.size(), kMaxRequiredKeys,
-                    "number of combinations of tables that give a reading's key",
-                    condition->position);
+        if (!scope_.catalog.is_compiling_stored_definition) {
+          check_limit(keys.size(), kMaxRequiredKeys,
+                      "number of combinations of tables that give a reading's key",
+                      condition->position);
+        }
       }
     }
     return keys;
@@ -432,6 +568,7 @@ class JoinPlanner {
     }
     plan_scan(scope_, localize_list(ready, index), join.scan);
     join.has_constant_patterns = absl::c_none_of(join.scan.patterns, depends_on_joined_row) &&
+                                 absl::c_none_of(join.scan.listed_keys, has_joined_value) &&
                                  !has_joined_column(join.scan.precondition);
     if (join.scan.history != nullptr) {
       join.has_constant_patterns &= !has_joined_time(*join.scan.history);

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/expression_builder.h"
+#include "sql/named_values.h"
 
 namespace firmdb::sql {
 namespace {
@@ -20,16 +21,9 @@ std::size_t count_predicates(const Alternatives& alternatives) {
   return count;
 }
 
-/// Returns the integer column that `expression` converts to a wider type, or else `expression`.
-const Expression* strip_widening_cast(const Expression* expression) {
-  if (expression->operation != Operation::kCast) {
-    return expression;
-  }
-  const Expression* const operand = expression->operands[0];
-  const bool is_widening = program::is_integer_type(operand->type) &&
-                           program::is_number_type(expression->type) &&
-                           expression->type >= operand->type;
-  return is_widening ? strip_widening_cast(operand) : expression;
+/// Whether different values of the integer `column` differ as `converted` too.
+bool is_exact_cast(const Expression& column, const Expression& converted) {
+  return column.type != Type::kBigint || converted.type != Type::kDouble;
 }
 
 bool has_equality(const KeyAlternative& alternative) {
@@ -72,8 +66,11 @@ class Extractor {
   void extract_conjuncts() {
     result_.is_implied.assign(result_.conjuncts.size(), true);
     for (; conjunct_ < result_.conjuncts.size(); ++conjunct_) {
-      multiply_alternatives(result_.alternatives,
-                            normalize_condition(*result_.conjuncts[conjunct_]));
+      const Expression* condition = result_.conjuncts[conjunct_];
+      if (use_ == KeyUse::kRequiredReadings) {
+        condition = expose_equalities(scope_, condition);
+      }
+      multiply_alternatives(result_.alternatives, normalize_condition(*condition));
     }
   }
 
@@ -97,8 +94,8 @@ class Extractor {
             comparison.operation == Operation::kEqual ? PredicateKind::kEqual : bound,
             {value, comparison.operation != Operation::kLess},
             conjunct_};
-        const bool is_exact = comparison.operation == Operation::kEqual &&
-                              (column.type != Type::kBigint || operand.type != Type::kDouble);
+        const bool is_exact =
+            comparison.operation == Operation::kEqual && is_exact_cast(column, operand);
         if (&column != &operand && !is_exact) {
           result_.is_implied[conjunct_] = false;
         }
@@ -111,15 +108,50 @@ class Extractor {
   /// The value of the predicate is the array.
   Alternatives normalize_containment(const Expression& test) {
     const Expression* const array = test.operands[0];
-    const Expression& column = *test.operands[1];
+    const Expression& column = *strip_widening_cast(test.operands[1]);
     if (use_ == KeyUse::kRuleIndex || column.operation != Operation::kColumn ||
         array->columns != 0 || !absl::c_linear_search(table_.primary_key, column.index)) {
       return approximate_as_true();
+    }
+    if (!is_exact_cast(column, *test.operands[1])) {
+      result_.is_implied[conjunct_] = false;
     }
     return {KeyAlternative{{static_cast<program::ColumnIndex>(column.index),
                             PredicateKind::kEqual,
                             {array, true},
                             conjunct_}}};
+  }
+
+  /// The subquery filters the rows that the other conditions select, and names readings among them.
+  Alternatives normalize_subquery(const Expression& subquery) {
+    Alternatives alternatives = approximate_as_true();
+    if (use_ != KeyUse::kRequiredReadings) {
+      return alternatives;
+    }
+    KeyAlternative named;
+    const auto add_predicate = [&](std::uint32_t column, const program::ListedValue& listed,
+                                   bool is_correlated) {
+      if (absl::c_linear_search(table_.primary_key, column)) {
+        named.push_back({static_cast<program::ColumnIndex>(column),
+                         PredicateKind::kEqual,
+                         {listed.value, true},
+                         conjunct_,
+                         listed.list,
+                         listed.list_column,
+                         is_correlated});
+      }
+    };
+    const SubqueryColumns columns = list_subquery_columns(scope_, subquery);
+    for (const auto& [column, listed] : columns.listed) {
+      add_predicate(column, listed, false);
+    }
+    for (const std::uint32_t column : columns.correlated) {
+      add_predicate(column, {&subquery, static_cast<const program::Subquery*>(&subquery)}, true);
+    }
+    if (!named.empty()) {
+      alternatives.insert(alternatives.begin(), std::move(named));
+    }
+    return alternatives;
   }
 
   Alternatives normalize_disjunction(const Expression& disjunction) {
@@ -166,6 +198,8 @@ class Extractor {
         return normalize_comparison(condition);
       case Operation::kArrayContains:
         return normalize_containment(condition);
+      case Operation::kSubquery:
+        return normalize_subquery(condition);
       case Operation::kAnd:
         alternatives.emplace_back();
         for (const Expression* operand : condition.operands) {

@@ -14,6 +14,12 @@ struct KeyPredicate {
   program::KeyBound bound;
   /// Index of the conjunct that contains the comparison.
   std::size_t conjunct = 0;
+  /// Only with KeyUse::kRequiredReadings: the subquery that gives the values, as in
+  /// program::ListedValue. Another alternative is the same without this predicate.
+  const program::Subquery* list = nullptr;
+  std::size_t list_column = 0;
+  /// `list` refers to the row, so its values cannot be listed.
+  bool is_correlated = false;
 };
 
 /// A conjunction. With no predicates, it is true.

@@ -1,6 +1,7 @@
 #include "sql/scan_planner.h"
 
 #include "sql/key_predicates.h"
+#include "sql/named_values.h"
 #include "sql/sample_times.h"
 
 namespace firmdb::sql {
@@ -61,6 +62,62 @@ KeyPattern take_pattern(const Table& table, KeyAlternative& alternative) {
   return pattern;
 }
 
+/// Returns the equalities of `alternative` that `is_usable` accepts, as ListedKeys::values, or
+/// nothing unless they give a full key. It prefers those of a subquery, whose rows are its keys.
+template <typename Predicate>
+std::vector<program::ListedValue> list_key_values(const Table& table, KeyAlternative alternative,
+                                                  Predicate is_usable) {
+  std::ranges::stable_partition(alternative, &KeyPredicate::list);
+  std::vector<program::ColumnIndex> columns{table.site_column};
+  columns.insert(columns.end(), table.key_columns.begin(), table.key_columns.end());
+  std::vector<program::ListedValue> values;
+  for (const program::ColumnIndex column : columns) {
+    const auto found = std::ranges::find_if(alternative, [&](const KeyPredicate& predicate) {
+      return predicate.column == column && predicate.kind == PredicateKind::kEqual &&
+             is_usable(predicate);
+    });
+    if (found == alternative.end()) {
+      return {};
+    }
+    values.push_back({found->bound.value, found->list, found->list_column});
+  }
+  return values;
+}
+
+/// Moves the `alternatives` with a subquery to Scan::listed_keys, if that completes a key.
+void take_listed_keys(Scope& scope, std::vector<KeyAlternative>& alternatives,
+                      program::Scan& scan) {
+  const Table& table = *scan.table;
+  const auto is_plain = [](const KeyPredicate& predicate) { return predicate.list == nullptr; };
+  const auto has_list = [&](const KeyAlternative& alternative) {
+    return !std::ranges::all_of(alternative, is_plain);
+  };
+  std::optional<Position> correlated_position;
+  for (const KeyAlternative& alternative : alternatives) {
+    if (!has_list(alternative) || !list_key_values(table, alternative, is_plain).empty()) {
+      continue;
+    }
+    const auto correlated = std::ranges::find_if(alternative, &KeyPredicate::is_correlated);
+    const auto restricts_site = [&](const KeyPredicate& predicate) {
+      return is_plain(predicate) && predicate.column == table.site_column;
+    };
+    std::vector values =
+        list_key_values(table, alternative, [](const KeyPredicate&) { return true; });
+    if (!values.empty() && correlated != alternative.end()) {
+      correlated_position = correlated->list->position;
+    } else if (!values.empty()) {
+      charge_compiled_bytes(scope, (values.size() + 1) * sizeof(program::ListedValue), 0);
+      const bool requires_sites =
+          values[0].list == nullptr || std::ranges::none_of(alternative, restricts_site);
+      scan.listed_keys.push_back({std::move(values), requires_sites});
+    }
+  }
+  if (correlated_position && scan.listed_keys.empty()) {
+    reject_omission(scope, *correlated_position, "reading", table);
+  }
+  std::erase_if(alternatives, has_list);
+}
+
 bool has_subquery(const Expression* expression) {
   return expression->operation == Operation::kSubquery ||
          std::ranges::any_of(expression->operands, has_subquery);
@@ -71,7 +128,7 @@ const Expression* make_precondition(Scope& scope, const KeyPredicates& predicate
   std::size_t end_index = 0;
   for (const KeyAlternative& alternative : predicates.alternatives) {
     for (const KeyPredicate& predicate : alternative) {
-      if (!predicate.bound.value->operands.empty()) {
+      if (!predicate.bound.value->operands.empty() || predicate.list != nullptr) {
         end_index = std::max(end_index, predicate.conjunct);
       }
     }
@@ -149,7 +206,10 @@ void plan_scan(Scope& scope, ExpressionList conjuncts, program::Scan& scan) {
   if (scan.history != nullptr) {
     *scan.history = take_sample_times(table, conjuncts);
     for (const Expression* conjunct : conjuncts) {
-      check_range_start(scan, *conjunct, table.time_column);
+      check_range_start(scope, scan, *conjunct, table.time_column);
+    }
+    if (scan.history->frames.empty()) {
+      scan.history->named_frames = list_named_frames(scope, scan, conjuncts);
     }
   }
   if (table.kind == program::TableKind::kDerived) {
@@ -160,6 +220,7 @@ void plan_scan(Scope& scope, ExpressionList conjuncts, program::Scan& scan) {
       extract_key_predicates(scope, table, make_conjunction(scope, conjuncts),
                              scan.requires_readings() ? KeyUse::kRequiredReadings : KeyUse::kScan);
   scan.precondition = make_precondition(scope, predicates);
+  take_listed_keys(scope, predicates.alternatives, scan);
   for (KeyAlternative& alternative : predicates.alternatives) {
     charge_compiled_bytes(scope, sizeof(KeyPattern) + (alternative.size() * sizeof(void*)), 0);
     scan.patterns.push_back(take_pattern(table, alternative));

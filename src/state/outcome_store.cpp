@@ -1,6 +1,7 @@
 #include "state/outcome_store.h"
 
 #include "base/codec.h"
+#include "state/late_results.h"
 #include "state/outcome_prefix.h"
 #include "state/row_edit.h"
 
@@ -10,10 +11,6 @@ namespace {
 /// No readings, columns, rows or affected rows. As in data format 2, the skipped sites are omitted.
 constexpr ByteView kEmptyOutput("\0\0\0\0", 4);
 constexpr std::size_t kCommitOverheadBytes = 96;
-
-char make_tag(const TransactionId& id) {
-  return static_cast<char>((id.origin >> kSiteBits) + id.sequence);
-}
 
 std::optional<std::uint64_t> read_client_deadline(ByteView outcome) {
   const TransactionId id = peek_outcome_id(outcome);
@@ -81,7 +78,7 @@ TransactionId peek_outcome_id(ByteView outcome) {
 
 OutcomeStore::OutcomeStore(std::size_t capacity_bytes)
     : records(capacity_bytes, read_client_deadline),
-      late_records(capacity_bytes / kCommitDivisor, read_client_deadline),
+      late_records(capacity_bytes, read_client_deadline),
       max_status_bytes_(capacity_bytes / kStatusDivisor),
       max_commit_bytes_(capacity_bytes / kCommitDivisor) {}
 
@@ -99,7 +96,7 @@ void OutcomeStore::encode_outcome(ByteView description, const Verdict& verdict, 
 void OutcomeStore::add_late_outcome(const TransactionId& id, ByteView description,
                                     const Verdict& verdict, ByteView output) {
   encode_outcome(description, verdict, output);
-  late_records.append_record(scratch_.get_view(), make_tag(id));
+  late_records.append_record(scratch_.get_view(), make_outcome_tag(id));
   while (late_records.evict_block()) {
   }
 }
@@ -107,7 +104,7 @@ void OutcomeStore::add_late_outcome(const TransactionId& id, ByteView descriptio
 ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description,
                                    const Verdict& verdict, ByteView output) {
   encode_outcome(description, verdict, output);
-  records.append_record(scratch_.get_view(), make_tag(id));
+  records.append_record(scratch_.get_view(), make_outcome_tag(id));
   while (const auto block = records.evict_block()) {
     keep_statuses(*block);
   }
@@ -119,7 +116,7 @@ ByteView OutcomeStore::add_outcome(const TransactionId& id, ByteView description
 
 std::optional<Outcome> OutcomeStore::find_outcome(const TransactionId& id) const {
   const auto find_in = [&](const RecordRing& ring) {
-    const std::optional<ByteView> record = ring.find_newest(make_tag(id), encode_bytes(id));
+    const std::optional<ByteView> record = ring.find_newest(make_outcome_tag(id), encode_bytes(id));
     return record ? decode_bytes<Outcome>(*record) : std::nullopt;
   };
   std::optional<Outcome> outcome = find_in(records);
@@ -132,7 +129,7 @@ std::optional<Outcome> OutcomeStore::find_outcome(const TransactionId& id) const
 }
 
 std::optional<std::uint64_t> OutcomeStore::find_sequence(const TransactionId& id) const {
-  return records.find_newest_sequence(make_tag(id), encode_bytes(id));
+  return records.find_newest_sequence(make_outcome_tag(id), encode_bytes(id));
 }
 
 std::optional<Decision> OutcomeStore::find_evicted_status(const TransactionId& id) const {

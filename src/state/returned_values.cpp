@@ -2,6 +2,7 @@
 
 #include "base/assert.h"
 #include "state/apply_context.h"
+#include "state/late_results.h"
 #include "state/row_edit.h"
 
 namespace firmdb::state {
@@ -55,6 +56,7 @@ void record_overdue_outcome(ApplyContext& context, const HomeSlot& slot,
   Completion completion = decode_completion(slot);
   completion.output = encode_bytes(decision.readings) + encode_bytes(decision.result);
   finish_transaction(context, slot.transaction, verdict, completion, FiringResult::kWritten);
+  keep_late_owner(context.state, slot.transaction);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "state/apply_context.h"
+#include "state/late_results.h"
 
 namespace firmdb::state {
 
@@ -22,6 +23,7 @@ void apply_record(ApplyContext& context, const ClockRecord& record) {
   // The horizon trails the entry's steady time by less than this.
   context.state.votes.stamp_hold_offs(clock.horizon + (2 * kAnswerGrace) - clock.forward_offset);
   context.state.arming.stamp_adoptions(clock.horizon + kAnswerGrace - clock.forward_offset);
+  keep_expiring_owners(context.state, clock.horizon);
   context.state.outcomes.drop_expired(clock.horizon);
   context.state.rows.collect_garbage(clock.oldest_readable);
   context.state.collect_episodes(kCollectedEpisodeSlots);

@@ -54,6 +54,26 @@ struct Execution::BackgroundRun final : program::ReadSource {
       execution.disarmed_rules = &(disarmed_rules = *context.disarmed_rules);
     }
     execution.paged_scans = paged_scans.get();
+    paged_scans->check_read_ahead = std::bind_front(&BackgroundRun::check_read_ahead, this);
+  }
+
+  /// A quarter of the transaction's bytes remains for the rows that it needs.
+  [[nodiscard]] program::ReadAhead check_read_ahead(const program::ReadRequest& request) const {
+    constexpr std::size_t kMaxBytes = (ReadSet::kMaxBytes / 4 * 3) - program::kMaxReadBytes;
+    std::size_t pending_bytes = 0;
+    for (const ReadSet::Entry& entry : reads.get_entries()) {
+      if (entry.request == request) {
+        return program::ReadAhead::kAllowed;
+      }
+      if (entry.is_pending() && !entry.request.range.is_point()) {
+        pending_bytes += program::kMaxReadBytes;
+      }
+    }
+    if (reads.get_byte_count() > kMaxBytes) {
+      return program::ReadAhead::kRefused;
+    }
+    return reads.get_byte_count() + pending_bytes > kMaxBytes ? program::ReadAhead::kUndecided
+                                                              : program::ReadAhead::kAllowed;
   }
 
   std::optional<program::StoredRows> read_rows(const program::ReadRequest& request) override {

@@ -245,8 +245,7 @@ state::ShardList ReadSet::list_pending_shards() const {
 state::ShardList ReadSet::list_shards_to_validate(Timestamp timestamp) const {
   return list_shards([&](const Entry& entry) {
     return entry.read_at.value_or(timestamp) != timestamp &&
-           !participant::is_system_key(entry.request.range.begin) &&
-           !program::is_closed_history(entry.request, entry.rows);
+           !participant::is_system_key(entry.request.range.begin);
   });
 }
 
@@ -274,8 +273,7 @@ std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
   std::size_t byte_count = 0;
   for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
-    if (entry.request.get_shard() != shard || !entry.read_at ||
-        program::is_closed_history(entry.request, entry.rows)) {
+    if (entry.request.get_shard() != shard || !entry.read_at) {
       continue;
     }
     if (const auto& check = request.lock_check;

@@ -165,13 +165,13 @@ class HistoryWriterTest : public HistoryTest {
   Duration latency{};
 };
 
-TEST_F(HistoryWriterTest, ClosedRangeNeedsNoValidation) {
+TEST_F(HistoryWriterTest, LaterSamplesDoNotChangeAClosedRangeOfOneSensor) {
   const std::uint64_t validation_count = get_counter("validations");
   const Decision decision = run_writer("id = 0 AND at <= " + format_frame(9));
   EXPECT_THAT(decision, is_committed());
   EXPECT_EQ(decision.timeline.attempt_count, 1);
-  EXPECT_EQ(get_counter("validations"), validation_count);
-  EXPECT_LT(latency, 4 * kRoundTrip);
+  EXPECT_EQ(get_counter("validations"), validation_count + 1);
+  EXPECT_LT(latency, 5 * kRoundTrip);
   EXPECT_EQ(get_load(2, 0), 45);
 }
 

@@ -182,25 +182,40 @@ TEST_F(ShardedSiteTest, ClientReadsItsOwnSampleAtAShardWhoseClockIsBehind) {
   }
 }
 
-TEST_F(ShardedSiteTest, ClientReadsItsOwnCommitAtAShardThatHasNotHeardOfAClockStep) {
-  // Shards 0 and 2 see the step of site 3, but shard 1 does not.
+/// Shards 0 and 2 see a step of site 3, but shard 1 does not. `commit` then trips a breaker of
+/// shard 2, which the hub's client must read through shard 1.
+void expect_read_after_step(ShardedSiteTest& test, const std::function<void()>& commit) {
   const auto is_cut = [](const Host& sender, const Host& receiver) {
     const ShardId shard = make_shard_id(kHub, 1);
     return sender.node && receiver.node && receiver.node->get_shard() == shard &&
            sender.node->get_shard() != shard;
   };
-  const Links::FaultId cut = cluster.get_world().links.add_fault({is_cut});
-  faults.step_clocks(cluster.list_nodes_at(3), 1s, 10s);
-  run_for(100ms);
-  clients[kHub] = &connect_client(kHub, "admin");
-  query_rows(3, "CALL trip(3, 0)");
-  run_for(30ms);
-  ASSERT_THAT(run_at_shard(2, "CALL trip(1, 2)"), is_committed());
-  const Submission query = submit_sql(
+  const Links::FaultId cut = test.cluster.get_world().links.add_fault({is_cut});
+  test.faults.step_clocks(test.cluster.list_nodes_at(3), 1s, 10s);
+  test.run_for(100ms);
+  test.clients[kHub] = &test.connect_client(kHub, "admin");
+  test.query_rows(3, "CALL trip(3, 0)");
+  test.run_for(30ms);
+  commit();
+  const Submission query = test.submit_sql(
       kHub, "SELECT trip_count FROM breaker WHERE site = 1 AND id = 2", {.home_shard = 1});
-  run_for(5ms);
-  cluster.get_world().links.remove_fault(cut);
-  EXPECT_THAT(wait_for_answer(query).result.rows, ElementsAre(Row{1}));
+  test.run_for(5ms);
+  test.cluster.get_world().links.remove_fault(cut);
+  EXPECT_THAT(test.wait_for_answer(query).result.rows, ElementsAre(Row{1}));
+}
+
+TEST_F(ShardedSiteTest, ClientReadsItsOwnCommitAtAShardThatHasNotHeardOfAClockStep) {
+  expect_read_after_step(*this,
+                         [&] { ASSERT_THAT(run_at_shard(2, "CALL trip(1, 2)"), is_committed()); });
+}
+
+TEST_F(ShardedSiteTest, ClientReadsACommitThatItHasLookedUp) {
+  ClientProcess& writer = *clients[kHub];
+  expect_read_after_step(*this, [&] {
+    const Submission call = submit_sql(writer, "CALL trip(1, 2)", {.home_shard = 2});
+    ASSERT_THAT(wait_for_answer(call), is_committed());
+    ASSERT_THAT(fetch_outcome(call.id).decision, is_committed());
+  });
 }
 
 TEST_F(ShardedSiteTest, OneSilentShardMakesAQuerySkipItsWholeSite) {

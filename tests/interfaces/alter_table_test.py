@@ -69,6 +69,23 @@ class AlterTableTest(GatewayTestCase):
         self.assertEqual(raised.exception.result.expired_count, 1)
         self.assertEqual(self.query_csv("SELECT quality FROM flow WHERE site = 0"), ["3", "9"])
 
+    def test_rows_of_a_scan_have_one_length(self) -> None:
+        self.connection.execute(
+            "CREATE TABLE wide (site int, id int, note text, PRIMARY KEY (site, id))"
+            "WITH (site_column = site)"
+        )
+        for first_id in range(0, 5000, 1000):
+            self.connection.execute(
+                "INSERT INTO wide SELECT 0, id, repeat('x', 200) FROM unnest(%s) AS id",
+                [list(range(first_id, first_id + 1000))],
+            )
+        with firmdb.Client(self.cluster_file) as client:
+            rows = client.scan_table("wide")
+            next(rows)
+            self.connection.execute("ALTER TABLE wide ADD COLUMN kw int DEFAULT 7")
+            self.assertEqual([len(row) for row in rows], [3] * 4999)
+        self.connection.execute("DROP TABLE wide")
+
     def test_copy_may_omit_added_columns(self) -> None:
         self.create_table("copied")
         cursor = self.connection.cursor()

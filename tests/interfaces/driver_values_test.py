@@ -277,3 +277,17 @@ class ArrayParameterTest(DriverTestCase):
             await connection.close()
 
         asyncio.run(pass_lists())
+
+
+class ExplainTest(DriverTestCase):
+    def test_explain_in_a_block_takes_no_lock(self) -> None:
+        self.connection.execute("INSERT INTO feeder (site, id) VALUES (0, 1)")
+        with psycopg.connect(self.format_connection_string()) as block:
+            block.execute("UPDATE feeder SET note = note || 'a' WHERE site = 0 AND id = 1")
+            block.execute("INSERT INTO feeder (site, id) VALUES (0, 2)")
+            locks = "SELECT count(*) FROM firmdb_locks"
+            lock_count = self.fetch_value(locks)
+            rows = block.execute("EXPLAIN DELETE FROM feeder WHERE load_kw > 50").fetchall()
+            self.assertEqual(rows[0][1], "read")
+            self.assertEqual(self.fetch_value(locks), lock_count)
+        self.assertEqual(self.list_ids(), [1, 2])

@@ -1,4 +1,4 @@
-// EXPLAIN shows which branches ran, so it may use only the rows that its role can select.
+// EXPLAIN shows which branches ran, so it reads only rows that its role can select, and locks none.
 #include <gmock/gmock.h>
 
 #include "tests/sql/test_database.h"
@@ -33,6 +33,14 @@ TEST(ExplainPrivilegeTest, NeedsSelectOnEachTableThatTheRunReads) {
     database.context.role = database.catalog->find_role("auditor");
     EXPECT_THAT(database.run_query("EXPLAIN CALL submit(5)"), HasSubstr("UPDATE auction"));
   }
+}
+
+TEST(ExplainBlockTest, IsRejectedWhereItsReadsWouldLock) {
+  TestDatabase database("CREATE TABLE t (site int PRIMARY KEY) WITH (site_column = site)");
+  database.context.is_final = false;
+  const Transaction statement = database.run_statement("EXPLAIN DELETE FROM t");
+  EXPECT_EQ(statement.outcome.error.reason, Reason::kInvalidRequest);
+  EXPECT_THAT(statement.reads, testing::IsEmpty());
 }
 
 }  // namespace

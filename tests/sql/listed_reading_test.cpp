@@ -1,0 +1,135 @@
+// A query that lists the key of a missing reading fails, however it writes the list.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "tests/sql/test_database.h"
+
+namespace firmdb::sql {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kMissing = "ERROR: reading (site, line)=(0, 20) of flow is missing";
+
+/// Each selects lines 10 and 20 of site 0.
+constexpr std::array kListConditions{
+    "site = 0 AND line = ANY ('{10,20}'::float8[])",
+    "site = 0 AND line::bigint = ANY ('{10,20}'::bigint[])",
+    "site = 0 AND line::numeric = ANY ('{10,20}'::int[])",
+    "site::bigint = ANY ('{0}'::float8[]) AND line IN (10, 20)",
+    "site = 0 AND line IN (SELECT line FROM corridor WHERE site = 0)",
+    "site = 0 AND line = ANY (SELECT unnest('{10,20,NULL}'::int[]))",
+    "site = 0 AND line IN (SELECT line::float8 FROM corridor WHERE site = 0)",
+    "site = 0 AND line::bigint IN (SELECT line * 1.0 FROM corridor WHERE site = 0)",
+    "site = 0 AND (site, line) IN (SELECT site, line FROM corridor)",
+    "(line, site) IN (SELECT line, site FROM corridor WHERE site = 0)",
+    "(0, line) IN (SELECT site, line FROM corridor) AND site = 0",
+    "(site, line, mw > 0) IN (SELECT site, line, true FROM corridor WHERE site = 0)",
+    "site IN (SELECT min(site) FROM corridor) AND line IN (10, 20)",
+    "site IN (SELECT 0) AND line IN (SELECT line FROM corridor WHERE site = 0)",
+    "site = 0 AND (line = 10 OR line IN (SELECT 20))",
+    "site = 0 AND (mw = 600 OR line IN (SELECT 20))",
+    "site = 0 AND (now() IS NULL OR line IN (SELECT line FROM corridor WHERE site = 0))",
+    "site = 0 AND line < 25 AND line IN (SELECT line FROM corridor)",
+    "site = 0 AND (line = 10 OR line IS NOT DISTINCT FROM 20)",
+    "site = 0 AND NOT (line <> 10 AND line <> 20)",
+    "site = 0 AND NOT line NOT IN (10, 20)",
+    "site = 0 AND NOT line <> ALL ('{10,20}'::int[])",
+    "site = 0 AND (line IN (10, 20)) IS TRUE",
+    "site = 0 AND (line IN (10, 20)) = true",
+    "site = 0 AND coalesce(line IN (10, 20), false)",
+    "site = 0 AND CASE WHEN now() IS NULL THEN line = 40 ELSE line IN (10, 20) END",
+};
+
+class ListedReadingTest : public testing::Test {
+ public:
+  ListedReadingTest() {
+    database.put_row("flow", {0, 10, 600.0, kTestTime});
+    database.put_row("flow", {0, 15, 7.0, kTestTime});
+    for (const Row& row : std::vector<Row>{{0, 10}, {0, 20}, {1, 30}}) {
+      database.put_row("corridor", row);
+    }
+  }
+
+  std::string sum_flows(std::string_view condition, std::string_view tables = "flow f") {
+    return database.run_query(fmt::format("SELECT sum(mw) FROM {} WHERE {}", tables, condition));
+  }
+
+  TestDatabase database{R"(
+CREATE TABLE flow (site int, line int, mw float8, sampled_at timestamptz,
+    PRIMARY KEY (site, line)) WITH (site_column = site, time_column = sampled_at, valid_for = '1min');
+CREATE TABLE corridor (site int, line int, PRIMARY KEY (site, line)) WITH (site_column = site);)"};
+};
+
+TEST_F(ListedReadingTest, EveryFormOfAListNamesItsReadings) {
+  const std::array table_lists{"flow", "(SELECT 1) one, flow", "flow, (SELECT 1) one"};
+  for (const char* condition : kListConditions) {
+    for (const char* tables : table_lists) {
+      EXPECT_EQ(sum_flows(condition, tables), kMissing) << tables << " WHERE " << condition;
+    }
+    EXPECT_EQ(sum_flows(fmt::format("{} AND is_fresh(sampled_at)", condition)), "600") << condition;
+  }
+  database.put_row("flow", {0, 20, 1.0, kTestTime});
+  for (const char* condition : kListConditions) {
+    for (const char* tables : table_lists) {
+      EXPECT_EQ(sum_flows(condition, tables), "601") << tables << " WHERE " << condition;
+    }
+  }
+}
+
+TEST_F(ListedReadingTest, ExcludedKeyOfAListNeedNotExist) {
+  for (const char* condition :
+       {"site = 0 AND line < 12 AND line IN (SELECT line FROM corridor)",
+        "site = 0 AND line % 20 <> 0 AND line IN (SELECT line FROM corridor WHERE site = 0)",
+        "site = 0 AND line IN (SELECT line FROM corridor) AND line = 10",
+        "site = 0 AND (site, line) IN (SELECT * FROM unnest(ARRAY[0, 99], ARRAY[10, 1]))",
+        "site = 0 AND line NOT IN (SELECT 15) AND line NOT IN (SELECT 20)",
+        "site = 0 AND mw = 600 AND (now() IS NOT NULL OR line IN (SELECT 1 / 0))",
+        "site = 0 AND mw = 600 AND CASE WHEN now() IS NULL THEN line = 20 ELSE true END",
+        "site = 0 AND mw = 600 AND (line = 20) IS NOT TRUE",
+        "line IN (SELECT line FROM corridor)"}) {
+    EXPECT_EQ(sum_flows(condition), "600") << condition;
+  }
+  EXPECT_THAT(sum_flows("(site, line) IN (SELECT 99, 1)"), HasSubstr("site 99 does not exist"));
+}
+
+TEST_F(ListedReadingTest, JoinedRowGivesAPartOfTheKey) {
+  for (const char* condition :
+       {"f.site = c.site AND f.line IN (SELECT 20)", "f.site = 0 AND f.line IN (SELECT c.line)"}) {
+    for (const char* tables : {"flow f, corridor c", "corridor c, flow f"}) {
+      EXPECT_EQ(sum_flows(fmt::format("c.site = 0 AND {}", condition), tables), kMissing)
+          << tables << " WHERE " << condition;
+    }
+  }
+}
+
+TEST_F(ListedReadingTest, LongListNeedsNoReadForEachKey) {
+  for (std::int64_t line = 100; line < 6100; ++line) {
+    database.put_row("corridor", {2, line});
+    database.put_row("flow", {2, line, 1.0, kTestTime});
+  }
+  const std::string condition = "site = 2 AND (site, line) IN (SELECT site, line FROM corridor)";
+  EXPECT_EQ(sum_flows(condition), "6000");
+  database.put_row("corridor", {2, 7000});
+  EXPECT_THAT(sum_flows(condition), HasSubstr("(2, 7000) of flow is missing"));
+}
+
+TEST_F(ListedReadingTest, CorrelatedSubqueryCannotGiveAKey) {
+  for (const char* condition :
+       {"EXISTS (SELECT 1 FROM corridor c WHERE c.site = f.site AND c.line = f.line)",
+        "site = 0 AND EXISTS (SELECT 1 FROM unnest('{10,20}'::int[]) AS l WHERE f.line = l)",
+        "line IN (SELECT line FROM corridor c WHERE c.site = f.site)",
+        "site = 0 AND line IN (SELECT line FROM corridor c WHERE c.site >= f.site)"}) {
+    EXPECT_THAT(sum_flows(condition), HasSubstr("would omit a missing reading")) << condition;
+    EXPECT_EQ(sum_flows(fmt::format("{} AND is_fresh(sampled_at)", condition)), "600");
+  }
+  for (const char* condition :
+       {"site = 0 AND line = 10 AND EXISTS (SELECT 1 FROM corridor c WHERE c.line = f.line)",
+        "site = 0 AND NOT EXISTS (SELECT 1 FROM corridor c WHERE c.line = f.line + 5)",
+        "site = 0 AND EXISTS (SELECT 1 FROM corridor c WHERE c.line >= f.line AND c.line < 12)"}) {
+    EXPECT_EQ(sum_flows(condition), "600") << condition;
+  }
+}
+
+}  // namespace
+}  // namespace firmdb::sql
