@@ -66,6 +66,7 @@ class CodeScanner {
   absl::btree_map<std::string_view, RunCount> unkeyed_counts;
   /// Of the parallel and sequential children.
   RunCount child_count = 0;
+  absl::flat_hash_set<std::string> child_procedures;
   /// A parallel or sequential child that is no delayed step.
   bool has_child = false;
   /// A rule on a written table that has such a child.
@@ -113,7 +114,10 @@ class CodeScanner {
 
   void scan_trigger(const TriggerCall& call, RunCount run_count) {
     max_criticality = std::max(max_criticality, get_max_criticality(call, 0));
-    child_count = std::min(child_count + (call.is_inline() ? 0 : run_count), kSeveral);
+    if (!call.is_inline()) {
+      child_count = std::min(child_count + run_count, kSeveral);
+      child_procedures.insert(call.action.procedure_name);
+    }
     has_child = has_child || has_retried_child(call);
     if (call.is_inline() || follows_children_) {
       add_procedure(call.action.procedure_name, run_count);
@@ -177,7 +181,8 @@ RetryShape analyze_retry_shape(const Catalog& catalog, const Program& procedure)
   CodeScanner family(catalog);
   family.scan_procedure(procedure, true);
 
-  RetryShape shape{.has_several_children = own.child_count == kSeveral,
+  RetryShape shape{.child_procedures = std::move(own.child_procedures),
+                   .has_several_children = own.child_count == kSeveral,
                    .max_criticality = family.max_criticality,
                    .read_tables = family.read_tables};
   for (const auto& [name, run_count] : own.unkeyed_counts) {

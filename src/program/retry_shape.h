@@ -14,6 +14,8 @@ struct RetryShape {
   /// The procedures that it can trigger more than once without an `idempotency_key`. Their default
   /// key has the arguments.
   absl::flat_hash_set<std::string> repeated_procedures;
+  /// All procedures that it can trigger as a parallel or sequential child.
+  absl::flat_hash_set<std::string> child_procedures;
   /// It has several calls that trigger a parallel or sequential child, or one in a loop.
   bool has_several_children = false;
   /// No trigger_transaction() in it or in a descendant declares a higher criticality.

@@ -514,9 +514,14 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
                                                         const RowEvent& event) {
   SensorFiring root;
   if (limiter_.try_skip_firing(rule, event.table, get_cells(rule), event.key,
-                               FiringLimiter::Work::kProbe) ||
-      make_root(rule, event, &episode, RootKind::kProbe, root)) {
+                               FiringLimiter::Work::kProbe)) {
     return std::nullopt;
+  }
+  if (std::optional<Error> error = make_root(rule, event, &episode, RootKind::kProbe, root)) {
+    // It fails with that error when it runs, and is reported like any failed probe.
+    program::FiringOptions options = root.firing.lineage.decode_options();
+    options.error = std::move(error);
+    root.firing.lineage.set_options(options);
   }
   context_.node.metrics.increment(site::Counter::kEpisodeProbes);
   root.firing.episode = make_root_link(event.key, rule, episode);

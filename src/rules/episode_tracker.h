@@ -100,7 +100,7 @@ class EpisodeTracker {
   void apply_rule(const program::Rule& rule, const state::Episode* episode, const RowEvent& event);
   /// For a sample that an until_committed rule skips, because a firing has no outcome.
   void skip_sample(const program::Rule& rule, const state::Episode& episode, const RowEvent& event);
-  /// Returns nullopt if the site sheds the probe, or the rule's action cannot be evaluated.
+  /// Returns nullopt if the site sheds the probe.
   std::optional<state::Firing> make_probe(const program::Rule& rule, const state::Episode& episode,
                                           const RowEvent& event);
   /// Ends the episodes of the expiry rules that are disarmed or disabled.

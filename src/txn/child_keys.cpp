@@ -22,6 +22,7 @@ ChildKeyBuilder::ChildKeyBuilder(const Transaction& root, SiteId default_site, B
       retry_keys_.push_back(is_counted_child(root, trigger) ? make_key(trigger) : Bytes());
     }
     match_changed_keys(scope, retry_keys_);
+    match_replaced_procedure(scope, shape_, retry_keys_);
   }
 }
 

@@ -99,4 +99,22 @@ void match_changed_keys(const state::RetryScope& scope, std::span<Bytes> keys) {
   }
 }
 
+// Invariant (P4): each written key still has its own call, so the new one repeats none of them.
+void match_replaced_procedure(const state::RetryScope& scope, const program::RetryShape& shape,
+                              std::span<Bytes> keys) {
+  const auto is_removed = [&](const state::RetryScope::Entry& entry) {
+    return !shape.child_procedures.contains(
+        std::string(state::decode_action_key(entry.key).procedure));
+  };
+  const auto is_new = [&](const Bytes& key) { return !key.empty() && !scope.find_state(key); };
+  if (scope.is_incomplete || std::ranges::count_if(keys, is_new) != 1 ||
+      keys.size() - std::ranges::count(keys, Bytes()) != scope.entries.size()) {
+    return;
+  }
+  if (const auto removed = std::ranges::find_if(scope.entries, is_removed);
+      removed != scope.entries.end() && removed->state == state::KeyState::kFailed) {
+    *std::ranges::find_if(keys, is_new) = removed->key;
+  }
+}
+
 }  // namespace firmdb::txn

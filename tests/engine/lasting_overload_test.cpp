@@ -136,6 +136,15 @@ TEST_F(SkippedSiteTest, DoesNotMatterIfTheWriteHasSkippedItToo) {
   EXPECT_EQ(count_sheds(0), 3);
 }
 
+TEST_F(LastingOverloadTest, OverloadThatAnInvalidArgumentHidesIsReported) {
+  define_procedure("check_ratio(p_ratio float8)",
+                   "IF p_ratio < 1 THEN CALL shed(0, 0, 1); END IF;");
+  define_rule("overload", "", "check_ratio(1000 / NEW.mw)");
+  publish_series({kOverloadMw, 0, kOverloadMw}, 100ms);
+  EXPECT_THAT(list_report_messages(),
+              ElementsAre(HasSubstr("the episode stays open"), HasSubstr("the rule does not act")));
+}
+
 TEST_F(LastingOverloadTest, ProbeOfARunningKeyEndsNoEpisode) {
   define_procedure("open_breaker()",
                    "UPDATE feeder SET load_kw = 0 WHERE site = 0 AND id = 0 AND load_kw > 0;");
@@ -330,6 +339,26 @@ TEST_F(LastingOverloadTest, SubstituteAtAnotherSiteTakesOverTheKeyOfItsRank) {
   set_interlock(2);
   publish_excesses({10, 20, 30});
   EXPECT_THAT(list_trips(), ElementsAre("1:10", "3:20"));
+}
+
+TEST_F(LastingOverloadTest, ChildThatDdlSubstitutesTakesOverOnlyAFailedKey) {
+  const auto define_children = [&](std::string_view first, std::string_view second) {
+    define(fmt::format(R"(CREATE OR REPLACE PROCEDURE open_line() LANGUAGE plpgsql AS $$ BEGIN
+      PERFORM trigger_transaction({}); PERFORM trigger_transaction({}); END $$;)",
+                       first, second));
+  };
+  define_procedure("shed_again()", "CALL shed(1, 0, 1);");
+  define_procedure("repaired_trip()", "CALL trip(3, 5);");
+  define_children("shed(1, 0, 1)", "trip(2, 5)");
+  define_rule("overload", kOverloaded, "open_line()");
+  set_interlock(2);
+  publish_excesses({10, 10});
+  define_children("shed_again()", "trip(2, 5)");
+  publish_excesses({10, 10});
+  define_children("shed(1, 0, 1)", "repaired_trip()");
+  publish_excesses({10, 10, 10});
+  EXPECT_EQ(count_sheds(1), 1);
+  EXPECT_THAT(list_trips(), ElementsAre("3:5"));
 }
 
 /// The parameter is the rule's action.
