@@ -266,9 +266,28 @@ void check_missed_overloads(const Audit& audit, std::string_view rule, RowKey se
   }
 }
 
+void check_hold_offs(const Audit& audit, const SensorFirings& firings) {
+  std::map<ModelKey, WallTime> write_times;
+  for (const auto& [sampled_at, root] : firings) {
+    const FiringRun firing = make_firing_run(audit, *root);
+    for (const auto& [key, run] : firing.keys) {
+      if (run.has_written && audit.are_clocks_correct(firing.ended_at)) {
+        audit.findings.expect(
+            std::exchange(write_times[key], sampled_at) + kHoldOffTime <= sampled_at,
+            "retry.key_writes_once_in_a_hold_off", "{} wrote {} again", firing.get_info(),
+            key.number);
+      }
+    }
+  }
+}
+
 void check_lasting_overloads(const Audit& audit, RowKey sensor, const SensorHistory& samples) {
   for (const std::string_view rule : kLastingRules) {
     SensorFirings firings = collect_firings(audit, rule, sensor, Refiring::kInterrupted);
+    if (rule == kHeldOffRule) {
+      check_hold_offs(audit, firings);
+      continue;
+    }
     check_missed_overloads(audit, rule, sensor, samples, firings);
     std::erase_if(firings,
                   [&](const auto& firing) { return samples.at(firing.first).level < kAlarmLevel; });

@@ -150,11 +150,55 @@ std::int64_t check_level(ModelTransaction& transaction, const Arguments& argumen
   return amount;
 }
 
+constexpr std::string_view kRelayStepSql = R"(
+  SELECT peak INTO v_first FROM account WHERE {second};
+  PERFORM trigger_transaction(
+    shed_step(p_site1, p_id1, 0, 0, p_site3, p_id3, p_amount, p_tag + v_first % 2),
+    site => p_site3);)";
+
+std::int64_t relay_step(ModelTransaction& transaction, const Arguments& arguments) {
+  const auto& [first, second, third, amount, tag] = arguments;
+  const std::int64_t peak = transaction.database.accounts.at(second).peak;
+  transaction.children.push_back(
+      {"shed_step", {first, {}, third, amount, tag + (peak % 2)}, third.site});
+  return amount;
+}
+
+/// As check_level. It reads a sensor of the next site, so its children are predicted, and they
+/// trigger their writes after reading a third site.
+constexpr std::string_view kPredictStepsSql = R"(
+  SELECT level INTO v_first FROM sensor WHERE site = (p_site1 + 1) % p_site2 AND id = 0;
+  v_second := (p_site1 + p_site1 % 2) % p_site2;
+  FOR step IN 0..1 LOOP
+    PERFORM trigger_transaction(
+      relay_step(p_site1, p_id1, (p_site1 + 2) % p_site2, 0, v_second, step,
+                 7 * (p_tag % 4 + step) + 1, p_tag),
+      site => v_second, deadline => '150ms', idempotency_key => step);
+  END LOOP;)";
+
+std::int64_t predict_steps(ModelTransaction& transaction, const Arguments& arguments) {
+  const auto& [first, second, third, amount, tag] = arguments;
+  transaction.read_sensor({(first.site + 1) % second.site, 0});
+  const std::int64_t home = (first.site + (first.site % 2)) % second.site;
+  for (std::int64_t step = 0; step < 2; ++step) {
+    transaction.children.push_back({"relay_step",
+                                    {first,
+                                     {(first.site + 2) % second.site, 0},
+                                     {home, step},
+                                     (7 * (tag % 4 + step)) + 1,
+                                     tag},
+                                    home});
+  }
+  return amount;
+}
+
 /// The last three are in the order of RetryRoot.
 constexpr Operation kOperations[] = {
     {"shed_step", kShedStepSql, shed_step},
     {"delegate_step", kDelegateStepSql, delegate_step},
     {"check_level", kCheckLevelSql, check_level},
+    {"relay_step", kRelayStepSql, relay_step},
+    {"predict_steps", kPredictStepsSql, predict_steps},
     {"plan_steps", kPlanStepsSql, plan_steps},
     {"log_steps", kLogStepsSql, log_steps},
     {"debit_steps", kDebitStepsSql, debit_steps},
@@ -170,15 +214,23 @@ DO ALSO SELECT trigger_transaction({procedure}(NEW.site, 0, {site_count}, 0, 0, 
 constexpr std::string_view kLastingRule = R"(
 CREATE RULE {name} AS ON UPDATE TO sensor WHERE NEW.id = {id} {condition}
 DO ALSO SELECT trigger_transaction(
-  check_level(NEW.site, {index}, {site_count}, 0, 0, 0, {alarm_level}, NEW.level),
-  deadline => '200ms', site => (NEW.site + NEW.site % 2) % {site_count});)";
+  {procedure}(NEW.site, {account}, {site_count}, 0, 0, 0, {alarm_level}, NEW.level),
+  deadline => '200ms', site => (NEW.site + NEW.site % 2) % {site_count}{options});)";
 
-std::string make_lasting_rule(std::size_t index, SiteId site_count) {
+std::string make_lasting_rules(SiteId site_count) {
   using namespace fmt::literals;
-  return fmt::format(
-      kLastingRule, "name"_a = kLastingRules.at(index), "id"_a = kLastingSensor, "index"_a = index,
-      "condition"_a = index == 0 ? "" : fmt::format("AND NEW.level >= {}", kAlarmLevel),
-      "alarm_level"_a = kAlarmLevel, "site_count"_a = site_count);
+  using namespace std::chrono_literals;
+  const auto format_rule = [&](std::size_t index, std::string_view condition,
+                               std::string_view procedure, std::string_view options) {
+    return fmt::format(kLastingRule, "name"_a = kLastingRules.at(index), "id"_a = kLastingSensor,
+                       "account"_a = index % 2, "condition"_a = condition,
+                       "procedure"_a = procedure, "options"_a = options,
+                       "alarm_level"_a = kAlarmLevel, "site_count"_a = site_count);
+  };
+  const std::string condition = fmt::format("AND NEW.level >= {}", kAlarmLevel);
+  return format_rule(0, "", "check_level", "") + format_rule(1, condition, "check_level", "") +
+         format_rule(2, condition, "predict_steps", ", criticality => 15") +
+         format_rule(3, "", "check_level", fmt::format(", hold_off => '{}ms'", kHoldOffTime / 1ms));
 }
 
 }  // namespace
@@ -200,7 +252,7 @@ std::string make_retry_script(SiteId site_count) {
   for (const Operation& operation : kOperations) {
     script += make_procedure_script(operation.name);
   }
-  script += make_lasting_rule(0, site_count) + make_lasting_rule(1, site_count);
+  script += make_lasting_rules(site_count);
   return fmt::format("{}{};{};", script, make_retry_rule(RetryRoot::kReadOnly, site_count),
                      make_retry_rule(RetryRoot::kLog, site_count));
 }

@@ -16,11 +16,13 @@ enum class RetryRoot : std::uint8_t {
   /// Only an earlier release has accepted such a rule.
   kDebit,
 };
-/// It has both kLastingRules, whose children write or fail at each alarm level.
+/// It has all kLastingRules, whose children write or fail at each alarm level.
 inline constexpr std::int64_t kLastingSensor = static_cast<int>(RetryRoot::kDebit) + 1;
 inline constexpr std::int64_t kRetrySensorEnd = kLastingSensor + 1;
-inline constexpr std::array<std::string_view, 2> kLastingRules{"retry_without_condition",
-                                                               "retry_with_condition"};
+/// It has no condition, and a hold-off of kHoldOffTime for each sensor.
+inline constexpr std::string_view kHeldOffRule = "retry_with_hold_off";
+inline constexpr std::array<std::string_view, 4> kLastingRules{
+    "retry_without_condition", "retry_with_condition", "retry_with_prediction", kHeldOffRule};
 
 inline std::string get_retry_rule(RetryRoot root) {
   return "retry_" + std::to_string(static_cast<int>(root));
