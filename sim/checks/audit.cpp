@@ -98,8 +98,7 @@ Audit::Audit(const History& recorded_history, const FaultLog& fault_log,
   for (const FrameQuery& query : history.frame_queries) {
     transactions.erase(query.answer->value->id);
   }
-  std::erase_if(reports,
-                [](const Outcome* report) { return report->info.procedure == kStepPlanProcedure; });
+  std::erase_if(reports, [](const Outcome* report) { return report->info.rule == kStepPlanRule; });
   std::erase_if(transactions, [](const auto& entry) {
     return entry.second.streamed != nullptr &&
            (entry.second.streamed->record.info.procedure == kMeterProcedure ||

@@ -54,14 +54,48 @@ void check_cancellation(const Audit& audit, const OutcomeEntry& plan, const Outc
                         "step.cancellation_has_cause", "{} is canceled", step.record);
 }
 
+/// A step that has failed satisfies no episode. `reports` are the messages of the
+/// `retry_abandoned` outcomes.
+void check_failure(const Audit& audit, const Outcome& plan, const Outcome& step,
+                   std::span<const OutcomeEntry* const> plans,
+                   std::span<const std::string> reports) {
+  const std::string failure = "; " + to_string(step.info.id) + " failed";
+  const auto report_count = std::ranges::count_if(reports, [&](const std::string& report) {
+    return report.find(failure) != std::string::npos;
+  });
+  const bool has_failed =
+      step.decision.status != Status::kCommitted && step.decision.error.reason != Reason::kCanceled;
+  audit.findings.expect(report_count <= (has_failed ? 1 : 0), "step.report_is_true",
+                        "{} has {} reports", step, report_count);
+  if (!has_failed) {
+    return;
+  }
+  const ReadingUse& sample = *plan.firing_reading;
+  const bool is_retried = std::ranges::any_of(plans, [&](const OutcomeEntry* other) {
+    const ReadingUse& other_sample = *other->record.firing_reading;
+    return other_sample.key == sample.key && other_sample.sampled_at > sample.sampled_at;
+  });
+  const SensorHistory& samples = audit.history.signals.at(get_row_key(sample.key));
+  const bool has_ended =
+      std::any_of(samples.upper_bound(sample.sampled_at), samples.end(), [](const auto& later) {
+        return later.second.level % 3 != 0 && later.second.get_acceptance_time();
+      });
+  audit.findings.expect(report_count > 0 || is_retried || !has_ended, "step.failure_is_reported",
+                        "{} has failed without a retry or a report", step);
+}
+
 void check_planned_steps(const Audit& audit) {
   std::vector<const OutcomeEntry*> plans;
   std::multimap<TransactionId, const OutcomeEntry*> steps;
+  std::vector<std::string> reports;
   for (const Subscription& subscription : audit.history.subscriptions) {
     for (const OutcomeEntry& entry : subscription.outcomes.entries) {
       const TransactionInfo& info = entry.record.info;
-      if (entry.record.decision.status == Status::kOutcomeUnknown ||
-          entry.record.decision.error.reason == Reason::kRetryAbandoned) {
+      if (entry.record.decision.error.reason == Reason::kRetryAbandoned) {
+        reports.push_back(entry.record.decision.error.message);
+        continue;
+      }
+      if (entry.record.decision.status == Status::kOutcomeUnknown) {
         continue;
       }
       if (info.procedure == kStepPlanProcedure) {
@@ -84,6 +118,7 @@ void check_planned_steps(const Audit& audit) {
           "step.runs_once", "the sample of {} has scheduled a step before", plan);
       check_time(audit, step, plan.info.event_time);
       check_cancellation(audit, *entry, step);
+      check_failure(audit, plan, step.record, plans, reports);
     }
   }
 }

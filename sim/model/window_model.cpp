@@ -31,14 +31,15 @@ std::optional<double> compute_window(WindowFunction function, std::span<const Ti
   const WallTime start_time = end_time - length;
   const std::span window(std::ranges::upper_bound(values, start_time, {}, &TimedValue::time),
                          values.end());
-  if (window.size() == values.size() ||
-      window.size() < (function == WindowFunction::kSlope ? 2 : 1)) {
+  if (window.size() == values.size() || window.empty() ||
+      (function == WindowFunction::kSlope &&
+       5 * (window.back().time - window.front().time) < 2 * length)) {
     return std::nullopt;
   }
   long double integral = 0;
   WallTime next_time = end_time;
   for (const TimedValue& value : values.last(window.size() + 1) | std::views::reverse) {
-    if (next_time - value.time > max_gap) {
+    if (value.has_failed || next_time - value.time > max_gap) {
       return std::nullopt;
     }
     integral += value.value * Seconds(next_time - std::max(value.time, start_time)).count();

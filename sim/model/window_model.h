@@ -8,6 +8,8 @@ namespace firmdb::sim {
 struct TimedValue {
   WallTime time;
   double value = 0;
+  /// The window's expression raises an error for this sample, so `value` is unused.
+  bool has_failed = false;
 };
 
 /// The window that ends at `end_time`, or nullopt if it is unknown. `values` are in time order, and

@@ -73,6 +73,8 @@ struct Execution {
   std::size_t inline_child_count = 0;
   /// An immediate or deferred child is running.
   bool is_in_inline_child = false;
+  /// Invocation::inline_rules of the calls that it makes.
+  std::span<const RuleId> inline_rules;
   std::size_t result_bytes = 0;
   std::size_t trigger_bytes = 0;
   std::size_t shadow_trigger_bytes = 0;

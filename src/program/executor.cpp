@@ -19,6 +19,7 @@ void run_deferred_children(Execution& execution) {
   // With reads pending, the list may lack children or arguments.
   while (!deferred.empty() && !execution.error && !execution.store->has_pending_reads()) {
     for (const Invocation& child : std::exchange(deferred, {})) {
+      execution.inline_rules = child.inline_rules;
       if (const Program* procedure = execution.context->catalog->find_procedure(child.procedure)) {
         run_code(execution, *procedure->code,
                  bind_arguments(execution, *procedure, child.arguments));

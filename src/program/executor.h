@@ -37,6 +37,8 @@ class ReadSource {
 struct Invocation {
   std::string procedure;
   Row arguments;
+  /// The rules whose immediate or deferred actions have led to the call.
+  std::vector<RuleId> inline_rules;
 };
 
 /// A parallel or sequential child. Immediate and deferred children run inside execute_program().

@@ -67,18 +67,6 @@ SiteId get_sensor_site(const Table& table, const RowView& sensor) {
   return static_cast<SiteId>(sensor.cells[table.site_column].integer);
 }
 
-/// Whether the site has released the reading without its values, before the table had history.
-bool has_lost_values(const Table& table, const RowView& sensor) {
-  if (sensor.stored_expiry != kReleasedExpiry) {
-    return false;
-  }
-  const std::size_t value_count =
-      ByteReader(get_stored_rows(table, sensor).front().row).read_varint();
-  const std::span stored(sensor.cells, std::min(value_count, table.columns.size()));
-  const auto null_count = static_cast<std::size_t>(std::ranges::count_if(stored, &Datum::is_null));
-  return null_count > 0 && null_count + table.primary_key.size() + 1 == stored.size();
-}
-
 class SensorExpander {
  public:
   SensorExpander(Execution& execution, const Scan& scan, RowList& rows)
@@ -132,9 +120,8 @@ class SensorExpander {
 
   void use_failed_sensor(RowView sensor) {
     const std::optional<Row> last_data =
-        has_lost_values(table_, sensor)
-            ? std::nullopt
-            : decode_last_data(table_, get_stored_rows(table_, sensor).front().row);
+        decode_kept_data(table_, get_stored_rows(table_, sensor).front().row,
+                         sensor.stored_expiry == kReleasedExpiry);
     if (last_data) {
       sensor.cells =
           decode_sample(execution_, table_, execution_.arena.copy_text(encode_bytes(*last_data)));

@@ -15,6 +15,22 @@ std::size_t count_sample_values(const Table& table, std::size_t value_count) {
   return has_single_null ? value_count - 1 : value_count / 2;
 }
 
+/// Whether `values` has only a key, a time, and the defaults that replace absent added columns.
+bool lacks_values(const Table& table, const Row& values) {
+  Row defaults(table.get_initial_column_count());
+  resize_row(table, defaults);
+  bool has_null = false;
+  for (std::size_t column = 0; column < values.size(); ++column) {
+    if (std::holds_alternative<Null>(values[column])) {
+      has_null = true;
+    } else if (values[column] != defaults[column] && column != table.time_column &&
+               std::ranges::count(table.primary_key, column) == 0) {
+      return false;
+    }
+  }
+  return has_null;
+}
+
 }  // namespace
 
 bool contains_nan(ByteView row) {
@@ -42,6 +58,15 @@ std::optional<Row> decode_last_data(const Table& table, ByteView stored) {
     }
   }
   resize_row(table, values);
+  return values;
+}
+
+std::optional<Row> decode_kept_data(const Table& table, ByteView stored, bool is_released) {
+  std::optional<Row> values = decode_last_data(table, stored);
+  // A sample without data has a copy of its predecessor, which may have been released.
+  if (values && (is_released || is_missing_sample(table, stored)) && lacks_values(table, *values)) {
+    return std::nullopt;
+  }
   return values;
 }
 

@@ -23,6 +23,10 @@ EncodedRow encode_missing_sample(const Table& table, ByteView sample, ByteView p
 /// `table`.
 std::optional<Row> decode_last_data(const Table& table, ByteView stored);
 
+/// Like decode_last_data(), but also nullopt if the site has released that sample without its
+/// values. `is_released` is that of the version `stored`.
+std::optional<Row> decode_kept_data(const Table& table, ByteView stored, bool is_released);
+
 /// Returns the row as it was written or published, with the added columns that it lacks.
 EncodedRow to_visible_row(const Table& table, EncodedRow stored);
 

@@ -34,6 +34,38 @@ struct StepOptions {
   std::vector<std::uint64_t> signatures;
 };
 
+/// A rule that has led to a firing. The field order is part of the wire and disk formats.
+struct AncestorRule {
+  RuleId id = 0;
+  /// For a delayed step: the date of the rule's latest arming that its source knew, or 0.
+  WallTime armed_at;
+};
+
+/// The field order is part of the wire and disk formats.
+struct ParameterList {
+  std::string procedure;
+  /// Of the name and type of each parameter.
+  std::vector<std::uint32_t> hashes;
+};
+
+/// What cluster version 8 appends to FiringOptions. The field order is part of the wire and disk
+/// formats.
+struct OptionsExtension {
+  /// The rules of its ancestors, except the root's and the one that has fired it. A delayed step
+  /// lists those two too.
+  std::vector<AncestorRule> rules;
+  /// The rest is only for a delayed step. The site time at which it was scheduled.
+  WallTime scheduled_at;
+  /// The sum of its site's forward steps when its times were computed.
+  Duration forward_offset{};
+  /// Of its procedure and of its contingency's.
+  std::vector<ParameterList> parameters;
+  /// An encoded optional state::EpisodeLink if its result is awaited: state/step_members.h.
+  std::string episode_link;
+
+  [[nodiscard]] bool is_step() const { return scheduled_at != WallTime(); }
+};
+
 /// What a rule imposes on its firing and the descendants. The field order is part of the wire and
 /// disk formats.
 struct FiringOptions {
@@ -48,6 +80,8 @@ struct FiringOptions {
   std::optional<Error> error;
   /// Set for a delayed step. Data of format 4 lacks it.
   std::optional<StepOptions> step;
+  /// Encoded only if it is not the default.
+  OptionsExtension extension;
 };
 
 /// Reads the row of the run's hold-off, and fails the run with Reason::kHeldOff if another owner

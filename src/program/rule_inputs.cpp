@@ -18,6 +18,8 @@ Error describe_fault(const WindowInput& window, WindowFault fault, const Datum* 
       return {Reason::kLimitExceeded, "the site has reached row_memory_limit_bytes"};
     case WindowFault::kDiscardedSamples:
       return {Reason::kStaleReading, "the site has discarded its earlier samples"};
+    case WindowFault::kFailedSample:
+      return {Reason::kDataError, "its expression has failed for an earlier sample"};
     default:
       Execution execution;
       evaluate_exactly(execution, *window.argument, cells);

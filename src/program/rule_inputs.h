@@ -26,6 +26,8 @@ enum class WindowFault : std::uint8_t {
   kDiscardedSamples,
   /// Its argument for the newest sample, or its result, cannot be evaluated.
   kError,
+  /// Its argument has failed for an earlier sample.
+  kFailedSample,
 };
 
 /// The cell of a window without a value. Unlike NULL, it passes through coalesce() and greatest().

@@ -1,5 +1,7 @@
 #include "program/rule_set.h"
 
+#include "program/rule_inputs.h"
+
 namespace firmdb::program {
 namespace {
 
@@ -36,6 +38,23 @@ void RuleSet::toggle_digest(const Rule& rule) {
   }
 }
 
+void RuleSet::count_inputs(const Rule& rule, int change) {
+  const auto update_count = [change](std::map<TableId, int>& counts, TableId table) {
+    counts[table] += change;
+    if (counts[table] == 0) {
+      counts.erase(table);
+    }
+  };
+  if (rule.event == RuleEvent::kExpiry || rule.needs_every_sample) {
+    update_count(old_sample_counts_, rule.table);
+  }
+  if (rule.code->inputs) {
+    for (const SettingLookup& lookup : rule.code->inputs->lookups) {
+      update_count(lookup_counts_, lookup.table);
+    }
+  }
+}
+
 std::uint64_t RuleSet::get_digest(TableId table) const {
   const auto digest = digests_.find(table);
   return digest != digests_.end() ? digest->second : 0;
@@ -46,6 +65,7 @@ std::size_t RuleSet::add_rule(const std::shared_ptr<const Rule>& rule) {
   by_name_.edit_partition(get_name_partition(rule->name)).emplace(rule->name, rule.get());
   byte_count_ += rule->name.size() + rule->sql.size();
   toggle_digest(*rule);
+  count_inputs(*rule, 1);
   return rule->is_enabled ? edit_index(rule->table).add_rule(*rule) : 0;
 }
 
@@ -62,6 +82,7 @@ void RuleSet::remove_rule(RuleId id) {
     }
   }
   toggle_digest(*rule);
+  count_inputs(*rule, -1);
   byte_count_ -= rule->name.size() + rule->sql.size();
   by_name_.edit_partition(get_name_partition(rule->name)).erase(rule->name);
   by_id_.edit_partition(id / kIdsPerPartition).erase(id);

@@ -16,6 +16,8 @@ class RuleSet {
         by_name_(other.by_name_),
         indexes_(other.indexes_),
         digests_(other.digests_),
+        lookup_counts_(other.lookup_counts_),
+        old_sample_counts_(other.old_sample_counts_),
         byte_count_(other.byte_count_) {}
   RuleSet& operator=(const RuleSet&) = delete;
 
@@ -35,6 +37,14 @@ class RuleSet {
   /// Identifies the definitions of the enabled rules on `table` within this process; 0 for none.
   [[nodiscard]] std::uint64_t get_digest(TableId table) const;
 
+  /// These three include the disabled rules.
+  [[nodiscard]] bool has_lookups() const { return !lookup_counts_.empty(); }
+  [[nodiscard]] bool is_looked_up(TableId table) const { return lookup_counts_.contains(table); }
+  /// Whether a rule on the reading table `table` can have an expired sample as OLD.
+  [[nodiscard]] bool uses_old_samples(TableId table) const {
+    return old_sample_counts_.contains(table);
+  }
+
   /// Returns at most `max_count` rules from `first_id` on, in id order.
   [[nodiscard]] std::vector<const Rule*> list_rules(RuleId first_id = 0,
                                                     std::size_t max_count = SIZE_MAX) const;
@@ -46,11 +56,16 @@ class RuleSet {
  private:
   RuleIndex& edit_index(TableId table);
   void toggle_digest(const Rule& rule);
+  /// `change` is 1 or -1.
+  void count_inputs(const Rule& rule, int change);
 
   SharedPartitions<absl::btree_map<RuleId, std::shared_ptr<const Rule>>> by_id_;
   SharedPartitions<absl::flat_hash_map<std::string, const Rule*>> by_name_;
   std::map<TableId, std::shared_ptr<RuleIndex>> indexes_;
   std::map<TableId, std::uint64_t> digests_;
+  /// Every count is positive.
+  std::map<TableId, int> lookup_counts_;
+  std::map<TableId, int> old_sample_counts_;
   /// The tables whose index this version has created or copied.
   absl::flat_hash_set<TableId> edited_tables_;
   std::size_t byte_count_ = 0;

@@ -27,8 +27,7 @@ ShardIndex find_hashed_shard(ByteView column, unsigned shard_count) {
 
 /// Whether each shard's leader generates rows of the system table `id`, with any keys.
 bool is_generated_by_each_shard(TableId id) {
-  return id != kTimerTable && id != kHoldOffsTable && id != kRuleArmingTable &&
-         id != kRuleChangesTable;
+  return id != kTimerTable && id != kHoldOffsTable && id != kRuleChangesTable;
 }
 
 ShardSet list_all_shards(unsigned shard_count) { return {(1U << shard_count) - 1}; }

@@ -71,8 +71,8 @@ bool RowStore::merge_shard_rows(const Table& table, const ReadRequest& request, 
                    [&](const RowView& row) { return encode_key(table, row.cells) < next_key; }),
                rows.end());
   }
-  combine_system_rows(table, count_leading_columns(columns, table.columns.size()), first_index,
-                      rows);
+  combine_system_rows(table, count_leading_columns(columns, table.columns.size()),
+                      get_shard_count(request.site), first_index, rows);
   if (request.row_limit != 0 && rows.size() - first_index >= request.row_limit) {
     rows.resize(first_index + request.row_limit);
     next_key = {};

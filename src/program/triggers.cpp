@@ -42,6 +42,7 @@ void evaluate_invocation(Execution& execution, const Call& call, const Datum* ro
   }
   invocation.procedure = call.procedure_name;
   invocation.arguments = to_row(arguments);
+  invocation.inline_rules.assign(execution.inline_rules.begin(), execution.inline_rules.end());
 }
 
 std::optional<Duration> evaluate_duration(Execution& execution, const Expression* expression,
@@ -301,11 +302,11 @@ Datum evaluate_firing_condition(Execution& execution, const Rule& rule, const Da
   if (!code.inputs || execution.error) {
     return value;
   }
-  if (value.is_unknown()) {
+  // Neither a missing setting nor an unknown window may keep an episode open without a report.
+  if (value.is_unknown() ||
+      (!value.is_boolean(true) &&
+       evaluate_with_windows(execution, code.reset_condition, cells).is_unknown())) {
     report_window_fault(execution, *code.inputs, cells);
-  } else if (!value.is_boolean(true) && !code.inputs->lookups.empty()) {
-    // A missing setting must not keep an episode open without a report.
-    evaluate_with_windows(execution, code.reset_condition, cells);
   }
   return value;
 }
@@ -328,6 +329,17 @@ void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum
   }
 }
 
+void run_inline_rule(Execution& execution, const Rule& rule, const Datum* row) {
+  const std::span<const RuleId> outer_rules = execution.inline_rules;
+  absl::InlinedVector<RuleId, 4> rules(outer_rules.begin(), outer_rules.end());
+  if (std::ranges::count(rules, rule.id) == 0) {
+    rules.push_back(rule.id);
+  }
+  execution.inline_rules = rules;
+  run_inline_child(execution, rule.code->action, row);
+  execution.inline_rules = outer_rules;
+}
+
 // A rule on a durable table has no subquery, so it needs only `row`.
 void fire_separate_rule(Execution& writer, const Rule& rule, const Expression* condition,
                         const Datum* row) {
@@ -337,6 +349,7 @@ void fire_separate_rule(Execution& writer, const Rule& rule, const Expression* c
   }
   Execution execution;
   execution.context = writer.context;
+  execution.inline_rules = writer.inline_rules;
   const bool is_due =
       evaluate_filter(execution, condition, row).is_boolean(true) || execution.error;
   // A failed condition is recorded once in a transaction, if there is room.
@@ -384,7 +397,7 @@ void fire_row_rules(Execution& execution, const Table& table, RuleEvent event, c
     if (!rule->code->action.is_inline()) {
       fire_separate_rule(execution, *rule, rule->code->condition, row);
     } else if (evaluate_filter(execution, rule->code->condition, row).is_boolean(true)) {
-      run_inline_child(execution, rule->code->action, row);
+      run_inline_rule(execution, *rule, row);
     }
   }
 }

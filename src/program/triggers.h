@@ -7,6 +7,8 @@ namespace firmdb::program {
 
 /// Runs an immediate child, or adds any other to the effects.
 void run_trigger_call(Execution& execution, const TriggerCall& call, const Datum* row);
+/// Runs or defers the immediate or deferred action of `rule`.
+void run_inline_rule(Execution& execution, const Rule& rule, const Datum* row);
 
 /// Returns the rules of `table` that `row` may fire. Only its key columns must be known.
 std::vector<const Rule*> find_armed_rules(const Execution& execution, const Table& table,

@@ -87,10 +87,10 @@ void fire_update_rules(Execution& execution, const LazyUpdate& update) {
       execution.recorder->reject_path();
     } else if (const TriggerCall& action = rule->code->action; action.is_inline()) {
       // An immediate child takes symbolic arguments.
-      run_trigger_call(execution, action,
-                       action.coupling == Coupling::kImmediate
-                           ? update.cells
-                           : resolve_action_cells(execution, *rule, update));
+      run_inline_rule(execution, *rule,
+                      action.coupling == Coupling::kImmediate
+                          ? update.cells
+                          : resolve_action_cells(execution, *rule, update));
     } else if (const Datum* const cells = resolve_action_cells(execution, *rule, update);
                !execution.error) {
       fire_separate_rule(execution, *rule, nullptr, cells);

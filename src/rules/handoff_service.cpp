@@ -3,6 +3,8 @@
 #include "rules/expected_firing_monitor.h"
 #include "rules/lost_firing.h"
 #include "state/firing_id.h"
+#include "state/step_members.h"
+#include "txn/step_handoff.h"
 
 namespace firmdb::rules {
 namespace {
@@ -131,8 +133,10 @@ void HandoffService::handle_release(ShardId sender, const site::HandoffRelease& 
 }
 
 site::Handoff HandoffService::make_handoff(const state::Firing& firing) const {
-  return {firing, context_.log.get_clock(), outgoing_.at(firing.id).demand,
-          context_.node.get_steady_time() - firing.lineage.step_offset};
+  site::Handoff message{firing, context_.log.get_clock(), outgoing_.at(firing.id).demand,
+                        txn::get_handoff_time(context_, firing.lineage)};
+  state::relink_step(message.firing);
+  return message;
 }
 
 bool HandoffService::has_spare_capacity(const site::Handoff& message) const {
@@ -181,6 +185,7 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
   const Duration lead =
       context_.node.measure_clock_lead(message.sent_at, context_.router.get_round_trip(source));
   message.firing.lineage.step_offset = context_.node.steps.get_offset() - lead;
+  txn::adopt_step_times(context_, source, message);
   const auto is_plausible = [&](WallTime time) {
     const Duration max_delay = firing.lineage.is_step() ? program::kMaxStepDelay : Duration();
     return time > WallTime() && context_.node.is_plausible_deadline(time - lead - max_delay);
@@ -191,7 +196,8 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
     return info && state::get_firing_source(id) == source && is_plausible(info->deadline) &&
            is_plausible(info->event_time);
   };
-  if (!is_valid(firing.id, firing.description) || (firing.episode && firing.lineage.is_step()) ||
+  if (!is_valid(firing.id, firing.description) ||
+      (firing.is_sensor_root() && firing.lineage.is_step()) ||
       (firing.contingency && !is_valid(firing.contingency->id, firing.contingency->description))) {
     context_.node.metrics.increment(site::Counter::kMalformedMessages);
     return;
@@ -280,7 +286,7 @@ void HandoffService::handle_logged(ShardId sender, const site::HandoffLogged& me
   overdue_handoffs_.confirm_handoff(message.id);
   if (const auto entry = outgoing_.find(message.id); entry != outgoing_.end()) {
     const state::Firing& firing = *context_.state.firings.find(message.id);
-    if (!message.result && firing.episode) {
+    if (!message.result && (firing.episode || state::decode_step_link(firing))) {
       entry->second.stage = Stage::kConfirmed;
       entry->second.criticality = message.criticality;
       entry->second.is_unknown = entry->second.is_unknown || message.progress;
@@ -340,12 +346,14 @@ void HandoffService::handle_timer(const TransactionId& id) {
   }
   // Its result may be lost, so a confirmed firing is sent again, but later.
   const Stage stage = std::exchange(entry->second.stage, Stage::kUnanswered);
+  const state::Firing& firing = *context_.state.firings.find(id);
   if (stage == Stage::kConfirmed) {
     entry->second.stage = Stage::kAwaitingResult;
-    resends_.add_timer(context_.node.now.monotonic + kResendInterval, id);
+    resends_.add_timer(context_.node.now.monotonic +
+                           std::max(kResendInterval, txn::estimate_step_wait(context_, firing)),
+                       id);
     return;
   }
-  const state::Firing& firing = *context_.state.firings.find(id);
   if (context_.node.get_steady_time() <
       firing.decode_info().deadline + firing.lineage.step_offset + kAnswerGrace) {
     // The router notices a cut in only this direction later.

@@ -6,6 +6,7 @@
 #include "participant/row_intents.h"
 #include "program/added_columns.h"
 #include "program/evaluator.h"
+#include "program/history_rows.h"
 #include "program/key.h"
 #include "program/missing_data.h"
 #include "program/rule_index.h"
@@ -41,6 +42,21 @@ std::size_t hash_settings(const WindowInput& input, std::span<const Datum> cells
                                                   : absl::HashOf(hash, cell.kind, cell.integer);
   }
   return hash;
+}
+
+/// The time column decides, because a step of the site's clock alone changes the steady times. If
+/// it has not advanced, the sensor's clock has stepped back with the site's.
+Duration measure_interval(const SampleClock::SampleTime& earlier,
+                          const SampleClock::SampleTime& later) {
+  return later.stamp > earlier.stamp ? later.stamp - earlier.stamp
+                                     : later.steady_time - earlier.steady_time;
+}
+
+/// `cells` are those of the latest sample of `sensor`.
+SampleClock::SampleTime get_sample_time(const program::Table& table, const state::Sensor& sensor,
+                                        std::span<const Datum> cells) {
+  return {WallTime(Duration(cells[table.time_column].integer)),
+          table.to_sample_time(sensor.expires_at)};
 }
 
 }  // namespace
@@ -169,10 +185,13 @@ void InputEvaluator::read_setting(const program::Catalog& catalog,
   const state::RowEntry* const entry = has_key ? context_.state.rows.find_row(key) : nullptr;
   ByteView row = entry != nullptr ? entry->get_latest_row() : ByteView();
   if (entry != nullptr && entry->overlay != nullptr) [[unlikely]] {
-    // The client of a committed write may have its answer.
-    for (const participant::Intent* intent : participant::list_pending_writes(*entry, {}).exact) {
-      ByteWriter writer;
-      row = edited_rows_.emplace_back(state::apply_operation(row, intent->operation, writer));
+    // The client of a committed write may have its answer, although an undecided write precedes it.
+    for (const participant::RowIntents::Entry& pending : participant::list_intents(*entry)) {
+      if (const program::RowOperation& operation = pending.intent->operation;
+          pending.is_committed && operation.kind) {
+        ByteWriter writer;
+        row = edited_rows_.emplace_back(state::apply_operation(row, operation, writer));
+      }
     }
   }
   const std::span row_cells = cells.subspan(lookup.first_cell, lookup.cell_count);
@@ -206,25 +225,31 @@ Datum InputEvaluator::evaluate_window(const Source& source, const WindowInput& i
     replay_samples(source, input, cells, *cached);
   }
   const Datum value = evaluate_argument(input, cells.data());
-  add_value(source, input, source.table.to_sample_time(source.sensor.expires_at), value,
-            cached->window);
+  add_value(source, input, get_sample_time(source.table, source.sensor, cells), value, *cached);
   cached->version = source.sensor.timestamp;
   cached->result = value.is_unknown() ? make_unknown_window(WindowFault::kError)
                                       : cached->window.compute_result(input.length);
   return cached->result;
 }
 
-void InputEvaluator::add_value(const Source& source, const WindowInput& input, WallTime time,
-                               Datum value, SlidingWindow& window) {
+void InputEvaluator::add_value(const Source& source, const WindowInput& input, SampleTime time,
+                               Datum value, CachedWindow& cached) {
+  ++sample_count_;
+  SlidingWindow& window = cached.window;
+  cached.window_time += measure_interval(std::exchange(cached.sample_time, time), time);
+  if (value.is_unknown()) [[unlikely]] {
+    window.add_failed_sample(cached.window_time);
+    return;
+  }
   site::MemoryLimit& limit = context_.memory_limit;
   const std::size_t byte_count = window.get_allocated_bytes();
   window.add_sample(
-      time, value.kind == program::DatumKind::kDouble ? std::optional(value.real) : std::nullopt,
+      cached.window_time,
+      value.kind == program::DatumKind::kDouble ? std::optional(value.real) : std::nullopt,
       {input.length, source.table.valid_for,
        !window.is_at_capacity() ||
            limit.admits_growth(static_cast<std::int64_t>(byte_count), kMaxCriticality)});
   limit.resize_windows(byte_count, window.get_allocated_bytes());
-  ++sample_count_;
 }
 
 void InputEvaluator::replay_samples(const Source& source, const WindowInput& input,
@@ -233,7 +258,9 @@ void InputEvaluator::replay_samples(const Source& source, const WindowInput& inp
   const WallTime start_time = table.to_sample_time(source.sensor.expires_at) - input.length;
   absl::InlinedVector<Datum, 32> row(cells.begin(), cells.end());
   // Newest first.
-  absl::InlinedVector<std::pair<WallTime, Datum>, 64> samples;
+  absl::InlinedVector<std::pair<SampleTime, Datum>, 64> samples;
+  SampleTime oldest_time = get_sample_time(table, source.sensor, cells);
+  Duration age{};
   std::optional<WindowFault> initial_fault = WindowFault::kFilling;
   for (std::optional<state::Version> version = source.sensor.get_latest();
        version->previous != state::VersionAddress{};) {
@@ -255,22 +282,28 @@ void InputEvaluator::replay_samples(const Source& source, const WindowInput& inp
       break;
     }
     Datum value;
-    if (!program::is_missing_sample(table, version->row)) {
+    SampleTime time{.steady_time = table.to_sample_time(version->expires_at)};
+    if (program::is_missing_sample(table, version->row)) {
+      time.stamp = program::decode_sample_time(version->row, table.time_column);
+    } else {
       program::decode_table_cells(table, version->row, {row.data(), table.columns.size()});
+      time.stamp = WallTime(Duration(row[table.time_column].integer));
       value = evaluate_argument(input, row.data());
     }
-    const WallTime time =
-        samples.emplace_back(table.to_sample_time(version->expires_at), value).first;
-    if (time <=
-        (value.kind == program::DatumKind::kDouble ? start_time : start_time - table.valid_for)) {
+    samples.emplace_back(time, value);
+    age += measure_interval(time, std::exchange(oldest_time, time));
+    if (value.is_unknown() ||
+        age >= input.length + (value.is_null() ? table.valid_for : Duration())) {
       break;
     }
   }
   if (initial_fault) {
     cached.window.reset(*initial_fault);
+    cached.sample_time = oldest_time;
+    cached.window_time = oldest_time.steady_time;
   }
   for (const auto& [time, value] : std::views::reverse(samples)) {
-    add_value(source, input, time, value, cached.window);
+    add_value(source, input, time, value, cached);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "program/rule_index.h"
+#include "rules/sample_clock.h"
 #include "rules/sensor_cache.h"
 #include "rules/sliding_window.h"
 #include "site/leader_context.h"
@@ -35,12 +36,17 @@ class InputEvaluator {
   std::size_t take_sample_count() { return std::exchange(sample_count_, 0); }
 
  private:
+  using SampleTime = SampleClock::SampleTime;
+
   struct CachedWindow {
     std::uint64_t identity = 0;
     /// Of the latest sample that it has taken.
     Timestamp version{};
     /// Of Source::retired_at and the WindowInput::setting_cells that it was computed with.
     std::size_t basis_hash = 0;
+    /// Of that sample. `window_time` advances by the interval between successive samples.
+    SampleTime sample_time;
+    WallTime window_time;
     program::Datum result;
     SlidingWindow window;
   };
@@ -79,8 +85,8 @@ class InputEvaluator {
   /// Gives `cached` the samples that it lacks before the latest one.
   void replay_samples(const Source& source, const program::WindowInput& input,
                       std::span<const program::Datum> cells, CachedWindow& cached);
-  void add_value(const Source& source, const program::WindowInput& input, WallTime time,
-                 program::Datum value, SlidingWindow& window);
+  void add_value(const Source& source, const program::WindowInput& input, SampleTime time,
+                 program::Datum value, CachedWindow& cached);
   template <typename Predicate>
   void erase_windows(SensorInputs& inputs, Predicate is_erased);
 

@@ -54,7 +54,8 @@ ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rul
                ? make_failure(Reason::kSuperseded)
                : ProbeVerdict();
   }
-  if (episode.progress.has_written && lacks_input(node, sample, written_at)) {
+  // A waiting step fixes the set of keys too.
+  if (episode.progress.is_fixed() && lacks_input(node, sample, written_at)) {
     return make_failure(Reason::kStaleReading);
   }
   if (is_running && (!sample.failures.empty() || sample.sampled_at <= episode.last_fired_at)) {

@@ -1,6 +1,6 @@
 #include "rules/reading_release.h"
 
-#include "program/rule_index.h"
+#include "program/rule_set.h"
 
 namespace firmdb::rules {
 namespace {
@@ -17,10 +17,8 @@ constexpr Duration kHistoryMargin = std::chrono::seconds(1);
 constexpr Duration kIdleStepInterval = std::chrono::milliseconds(20);
 
 /// Whether last_known() can read an expired sample of `table`, or a rule can have it as OLD.
-bool needs_expired_values(const program::Table& table) {
-  return table.has_history() || (table.rule_index != nullptr &&
-                                 (table.rule_index->has_rules(program::RuleEvent::kExpiry) ||
-                                  table.rule_index->needs_sample_history()));
+bool needs_expired_values(const program::Catalog& catalog, const program::Table& table) {
+  return table.has_history() || catalog.rules->uses_old_samples(table.id);
 }
 
 struct StoredTable {
@@ -60,7 +58,7 @@ void ReadingRelease::append_records(const program::Catalog& catalog) {
         .table = table->id,
         .expired_until = table->to_stored_expiry(now - table->valid_for - kReleaseDelay),
         .column_count = static_cast<std::uint32_t>(table->columns.size())};
-    if (!needs_expired_values(*table)) {
+    if (!needs_expired_values(catalog, *table)) {
       record.kept_columns = table->primary_key;
       record.kept_columns.push_back(table->time_column);
     }

@@ -21,8 +21,9 @@ std::optional<SampleHistory> find_sample_history(const state::RowStore& rows,
     const WallTime expires_at = table.to_sample_time(previous->expires_at) + table.valid_for;
     history.is_interrupted =
         expires_at <= std::max(now, sampled_at) || program::is_missing_sample(table, previous->row);
-    std::ranges::move(program::decode_last_data(table, previous->row).value_or(Row()),
-                      std::back_inserter(history.row));
+    std::ranges::move(
+        program::decode_kept_data(table, previous->row, previous->is_released).value_or(Row()),
+        std::back_inserter(history.row));
   }
   history.row.resize(2 * table.columns.size());
   return history;

@@ -111,6 +111,13 @@ void SlidingWindow::add_sample(WallTime time, std::optional<double> value, const
              queue_);
 }
 
+void SlidingWindow::add_failed_sample(WallTime time) {
+  if (time > time_) {
+    reset(WindowFault::kFailedSample);
+    time_ = value_time_ = time;
+  }
+}
+
 template <WindowFunction kFunction>
 std::optional<double> SlidingWindow::evaluate_queue(const Queue<kFunction>& queue,
                                                     WallTime start_time) const {
@@ -125,7 +132,10 @@ std::optional<double> SlidingWindow::evaluate_queue(const Queue<kFunction>& queu
            (last_value_ * to_seconds(time_ - value_time_));
   } else if constexpr (kFunction == kSlope) {
     const program::Moments moments = queue.get_total().moments;
-    return queue.size() > 1 ? std::optional(moments.sum_xy / moments.sum_xx) : std::nullopt;
+    // A fit over a short span amplifies noise. Two or more evenly spaced samples span at least half
+    // of the length, and 2/5 leaves a margin for their jitter.
+    const bool has_span = 5 * (value_time_ - queue.get_front().time) >= 2 * (time_ - start_time);
+    return has_span ? std::optional(moments.sum_xy / moments.sum_xx) : std::nullopt;
   } else {
     return queue.get_total().value / (kFunction == kAverage ? queue.size() : 1);
   }

@@ -49,6 +49,8 @@ class SlidingWindow {
   /// `value` is finite, or nullopt for a sample without one. Ignores a `time` that does not
   /// advance.
   void add_sample(WallTime time, std::optional<double> value, const Limits& limits);
+  /// For a sample whose value cannot be evaluated. The window fills again from the next value.
+  void add_failed_sample(WallTime time);
   /// The result at the latest sample: a double, or program::make_unknown_window().
   [[nodiscard]] program::Datum compute_result(Duration length) const;
   void prefetch_values() const {

@@ -22,13 +22,19 @@ std::vector<ShardId> list_adjacent_shards(const Topology& topology, ShardId cent
   return shards;
 }
 
+/// Whether change `index` of `page` is the last of its rule, and not from that rule's history.
+bool is_current_change(const state::ArmingPage& page, std::size_t index) {
+  return index + 1 == page.changes.size() ||
+         page.changes[index + 1].rule != page.changes[index].rule;
+}
+
 }  // namespace
 
 state::ArmingPage ArmingService::make_direct_page(const TransactionId& transaction,
                                                   const std::vector<std::uint32_t>& rules) const {
   state::ArmingPage page{.transaction = transaction};
   for (const std::uint32_t rule : rules) {
-    page.changes.push_back(context_.state.arming.get_change(rule));
+    context_.state.arming.append_changes(rule, sends_histories(), page);
   }
   return page;
 }
@@ -36,8 +42,10 @@ state::ArmingPage ArmingService::make_direct_page(const TransactionId& transacti
 void ArmingService::reply_when_applied(ShardId sender, const state::ArmingPage& page) {
   std::vector<std::pair<std::uint32_t, bool>> states;
   states.reserve(page.changes.size());
-  for (const program::ArmingChange& change : page.changes) {
-    states.emplace_back(change.rule, change.is_armed);
+  for (std::size_t index = 0; index < page.changes.size(); ++index) {
+    if (is_current_change(page, index)) {
+      states.emplace_back(page.changes[index].rule, page.changes[index].is_armed);
+    }
   }
   // The entry also confirms that no successor, which might lack the changes, leads this site.
   context_.log.run_after(
@@ -66,7 +74,7 @@ void ArmingService::handle_announcement(ShardId sender, std::uint64_t last_seque
 }
 
 state::ArmingPage ArmingService::make_page(std::uint64_t after_sequence) const {
-  state::ArmingPage page = context_.state.arming.read_page(after_sequence);
+  state::ArmingPage page = context_.state.arming.read_page(after_sequence, sends_histories());
   if (page.revocations) {
     page.sent_at = context_.node.now.wall;
     page.local_sent_at = context_.log.get_step_free_time();
@@ -129,8 +137,11 @@ void ArmingService::adopt_changes(const state::ArmingPage& page) {
     }
   };
   absl::c_for_each(page.checked_changes, check_change);
-  for (const program::ArmingChange& change : page.changes) {
-    check_change({change});
+  for (std::size_t index = 0; index < page.changes.size(); ++index) {
+    // Any other earlier change may be one that this site's history has evicted.
+    if (is_current_change(page, index) || arming.is_latest_change(page.changes[index])) {
+      check_change({page.changes[index]});
+    }
   }
   if (!record.authorized_changes.empty() || !record.rejected_changes.empty()) {
     context_.log.append_record(record);

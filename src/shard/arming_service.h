@@ -42,6 +42,11 @@ class ArmingService {
   }
 
  private:
+  /// A site that has missed a disarming which is undone by now still needs it, for its delayed
+  /// steps and its event log.
+  [[nodiscard]] bool sends_histories() const {
+    return context_.state.version.active >= kClusterVersion8;
+  }
   void reply_when_applied(ShardId sender, const state::ArmingPage& page);
   /// Returns false unless `list` is newer than `revocations_`.
   bool adopt_revocations(const program::RevocationList& list);

@@ -2,6 +2,7 @@
 
 #include "program/rule_set.h"
 #include "rules/failure_reporter.h"
+#include "state/step_members.h"
 
 namespace firmdb::shard {
 namespace {
@@ -16,6 +17,15 @@ class FailedActionGenerator {
 
   bool operator()(SystemScan& scan) {
     state::ShardState& state = source_.context.state;
+    if (!has_visited_steps_) {
+      next_slot_ = state.firings.visit_unpacked(next_slot_, [&](const state::Firing& firing) {
+        if (const std::optional<state::EpisodeLink> link = state::decode_step_link(firing)) {
+          ++step_counts_[{Bytes(link->key), link->rule, link->started_at, link->action_key}];
+        }
+      });
+      has_visited_steps_ = next_slot_ == 0;
+      return true;
+    }
     if (!has_visited_open_episodes_) {
       next_slot_ = state.episodes.visit_slots(next_slot_, 1, [&](const state::RowEpisodes& row) {
         for (const state::Episode& episode : row.episodes) {
@@ -39,6 +49,15 @@ class FailedActionGenerator {
            (state == KeyState::kFailed && (is_partial || results.failure->needs_report()));
   }
 
+  /// A delayed step counts as an unknown result, but is not overdue.
+  [[nodiscard]] bool awaits_only_steps(ByteView sensor, const state::Episode& episode,
+                                       const state::KeyProgress& entry) const {
+    const auto steps =
+        step_counts_.find({Bytes(sensor), episode.rule, episode.started_at, entry.key});
+    return entry.results.unknown_count > 0 && steps != step_counts_.end() &&
+           steps->second >= entry.results.unknown_count;
+  }
+
   void add_episode(SystemScan& scan, ByteView sensor, const state::Episode& episode) {
     if (episode.kind == state::EpisodeKind::kShadow) {
       return;
@@ -47,7 +66,8 @@ class FailedActionGenerator {
       add_key(scan, sensor, episode, {.results = episode.progress.root});
     }
     for (const state::KeyProgress& entry : episode.progress.keys) {
-      if (is_listed(entry.results, episode.progress.has_written)) {
+      if (is_listed(entry.results, episode.progress.has_written) &&
+          !awaits_only_steps(sensor, episode, entry)) {
         add_key(scan, sensor, episode, entry);
       }
     }
@@ -83,6 +103,9 @@ class FailedActionGenerator {
   }
 
   TableSource source_;
+  /// By sensor, rule, start of the episode and key.
+  absl::btree_map<std::tuple<Bytes, std::uint32_t, WallTime, Bytes>, std::uint32_t> step_counts_;
+  bool has_visited_steps_ = false;
   bool has_visited_open_episodes_ = false;
   std::size_t next_slot_ = 0;
   std::uint64_t next_action_index_ = 0;

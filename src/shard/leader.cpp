@@ -365,7 +365,7 @@ MonotonicTime Leader::poll() {
   const MonotonicTime next_time =
       std::min({heartbeat_at, retry_at, ingest_at, recheck_at, rules_at, coordinator_at,
                 conflicts_.expire_locks(), voter_.poll(), witness_.poll(), collector_.poll(),
-                streams_.poll(), cursors_.poll(), confirmer_.poll()});
+                streams_.poll(), cursors_.poll(), transactions_.poll(), confirmer_.poll()});
   if (context_.memory_limit.has_excess_versions()) {
     context_.log.release_snapshots();
   }

@@ -133,7 +133,10 @@ bool TransactionService::repeat_answer(const Caller& caller, const TransactionId
   std::optional<Outcome> outcome = outcomes.find_outcome(id);
   if (std::optional<Decision> decision =
           outcome ? std::move(outcome->decision) : outcomes.find_evicted_answer(id)) {
-    send_logged_answer(caller.peer, {id, std::move(*decision)}, criticality);
+    InputConfirmer::Reply reply{caller.peer, {id, std::move(*decision)}, criticality};
+    if (!inputs_.try_hold_repeated_reply(*caller.catalog, reply)) {
+      send_logged_answer(reply.peer, std::move(reply.answer), criticality);
+    }
   }
   return true;
 }
@@ -325,6 +328,9 @@ void TransactionService::on_logged_decision(const txn::Transaction& transaction,
                                             ByteView decision) {
   const TransactionInfo& info = transaction.info;
   const PeerId peer = transaction.client->peer;
+  if (status == Status::kCommitted && inputs_.try_hold_commit(transaction, decision)) [[unlikely]] {
+    return;
+  }
   // Only the record of this term's commit is certain to have every field of a Decision.
   if (status == Status::kCommitted && transaction.attempt.header.id.block.term == context_.term &&
       context_.state.arming.find_changed_rules(info.id) == nullptr &&
@@ -332,6 +338,12 @@ void TransactionService::on_logged_decision(const txn::Transaction& transaction,
     return;
   }
   send_logged_answer(peer, {info.id, *decode_bytes<Decision>(decision)}, info.criticality);
+}
+
+MonotonicTime TransactionService::poll() {
+  return inputs_.poll([this](InputConfirmer::Reply& reply) {
+    send_logged_answer(reply.peer, std::move(reply.answer), reply.criticality);
+  });
 }
 
 void TransactionService::send_logged_answer(PeerId peer, protocol::Answer answer,

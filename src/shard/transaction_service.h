@@ -5,6 +5,7 @@
 #include "shard/answer_cache.h"
 #include "shard/arming_confirmer.h"
 #include "shard/client_link.h"
+#include "shard/input_confirmer.h"
 #include "shard/program_cache.h"
 #include "txn/coordinator.h"
 
@@ -22,6 +23,8 @@ class TransactionService final : public txn::ClientListener {
         confirmer_(confirmer) {}
 
   Handling handle_execute(const Caller& caller, protocol::Execute& request);
+  /// Sends the answers that have waited for other shards. Returns when to call it again.
+  MonotonicTime poll();
 
   void on_statement_done(txn::Transaction& transaction) override;
   void on_decision(const txn::Transaction& transaction, Decision decision) override;
@@ -60,6 +63,7 @@ class TransactionService final : public txn::ClientListener {
   ProgramCache& programs_;
   txn::Coordinator& coordinator_;
   ArmingConfirmer& confirmer_;
+  InputConfirmer inputs_{context_, coordinator_};
   AnswerCache unlogged_answers_;
   /// The answered requests that only read, but are not declared read-only. A copy runs again.
   state::ExpiringMap<TransactionId> answered_reads_;

@@ -73,6 +73,14 @@ bool StepTracker::check_missed_forward_step(Duration logged_sum, Duration tolera
   if (!was_continuous_) {
     return false;
   }
+  // A step and its correction that are both logged leave nothing to measure, so this replica adopts
+  // them at once. Until then it would count as discontinuous, and expire the readings if it led.
+  if (const Duration missed_step = logged_offset_ - offset_;
+      missed_step > tolerance && unmeasured_forward_sum_ &&
+      logged_sum - get_forward_offset() >= missed_step - tolerance) [[unlikely]] {
+    adopt_offset(logged_offset_,
+                 WallTime(logged_offset_changed_at_.time_since_epoch() + *clock_base_), tolerance);
+  }
   const Duration unmeasured_sum = logged_sum - forward_step_sum_;
   const Duration growth = unmeasured_sum - unmeasured_forward_sum_.value_or(unmeasured_sum);
   // Each replica measures a step a little differently, and before or after it is logged.

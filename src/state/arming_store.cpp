@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <ranges>
+
 namespace firmdb::state {
 namespace {
 
@@ -79,14 +81,49 @@ bool ArmingStore::lacks_change(const program::CheckedChange& checked) const {
   return !is_present || history->entries[index].checked.checked_version < checked.checked_version;
 }
 
-bool ArmingStore::merge_change(const program::CheckedChange& checked) {
+bool ArmingStore::is_latest_change(const program::ArmingChange& change) const {
+  const ArmingHistory* history = histories_.find(change.rule);
+  return history == nullptr ||
+         absl::c_none_of(history->entries, [&](const ArmingHistory::Entry& entry) {
+           const program::ArmingChange& other = entry.checked.change;
+           return get_order(other) >= get_order(change) && (change.is_armed || !other.is_armed);
+         });
+}
+
+WallTime ArmingStore::find_arming_time(std::uint32_t rule) const {
+  if (const ArmingHistory* history = histories_.find(rule)) {
+    for (const ArmingHistory::Entry& entry : std::views::reverse(history->entries)) {
+      if (entry.checked.change.is_armed) {
+        return entry.checked.change.changed_at;
+      }
+    }
+  }
+  return {};
+}
+
+std::optional<DisarmedPeriod> ArmingStore::find_disarmed_period(std::uint32_t rule) const {
+  if (const ArmingHistory* history = histories_.find(rule)) {
+    WallTime armed_at = WallTime::max();
+    for (const ArmingHistory::Entry& entry : std::views::reverse(history->entries)) {
+      const program::ArmingChange& change = entry.checked.change;
+      if (!change.is_armed) {
+        return DisarmedPeriod{change.changed_at, armed_at};
+      }
+      armed_at = change.changed_at;
+    }
+  }
+  return std::nullopt;
+}
+
+bool ArmingStore::merge_change(const program::CheckedChange& checked, bool spreads_disarming) {
   if (!lacks_change(checked)) {
     return false;
   }
+  const bool is_latest = spreads_disarming && is_latest_change(checked.change);
   const std::uint32_t rule = checked.change.rule;
   Entries& entries = histories_.find_or_insert(rule).entries;
   const auto [index, is_present] = find_entry(entries, checked.change);
-  const bool is_newer = index == entries.size();
+  const bool is_newer = index == entries.size() || is_latest;
   if (is_present) {
     entries[index].checked.checked_version = checked.checked_version;
   } else {
@@ -207,7 +244,15 @@ const std::vector<std::uint32_t>* ArmingStore::find_changed_rules(const Transact
   return entry != changed_rules_.end() ? &entry->second : nullptr;
 }
 
-ArmingPage ArmingStore::read_page(std::uint64_t after_sequence) const {
+void ArmingStore::append_changes(std::uint32_t rule, bool has_history, ArmingPage& page) const {
+  const Entries& entries = get_history(rule);
+  for (const ArmingHistory::Entry& entry :
+       std::span(entries).last(has_history ? entries.size() : 1)) {
+    page.changes.push_back(entry.checked.change);
+  }
+}
+
+ArmingPage ArmingStore::read_page(std::uint64_t after_sequence, bool has_histories) const {
   ArmingPage page{after_sequence, after_sequence};
   if (revocations_.sequence > after_sequence) {
     page.revocations = revocations_.list;
@@ -217,7 +262,7 @@ ArmingPage ArmingStore::read_page(std::uint64_t after_sequence) const {
          page.changes.size() + page.checked_changes.size() < kMaxPageChanges;
        ++entry) {
     page.last_sequence = entry->first;
-    page.changes.push_back(entry->second->change);
+    append_changes(entry->second->change.rule, has_histories, page);
     for (const ArmingHistory::Entry& other : get_history(entry->second->change.rule)) {
       if (other.checked.checked_version > 0) {
         page.checked_changes.push_back(other.checked);

@@ -57,6 +57,15 @@ struct ArmingPage {
   WallTime local_sent_at;
 };
 
+/// The dates of a rule's disarming, and of the first arming after it.
+struct DisarmedPeriod {
+  WallTime disarmed_at;
+  /// The maximum while the rule is disarmed.
+  WallTime armed_at = WallTime::max();
+
+  bool operator==(const DisarmedPeriod&) const = default;
+};
+
 class ArmingStore {
  public:
   using Map = StableMap<std::uint32_t, StoredArming>;
@@ -68,8 +77,17 @@ class ArmingStore {
   [[nodiscard]] WallTime get_latest_time(std::uint32_t rule) const;
   /// False if merge_change() would have no effect.
   [[nodiscard]] bool lacks_change(const program::CheckedChange& checked) const;
-  /// Adds `checked` to its rule's history. If it is newer, stores it and returns true.
-  bool merge_change(const program::CheckedChange& checked);
+  /// Adds `checked` to its rule's history. If it is newer, stores it and returns true. With
+  /// `spreads_disarming`, a rule's latest disarming gets a sequence and true too, even if it has
+  /// been undone.
+  bool merge_change(const program::CheckedChange& checked, bool spreads_disarming = false);
+  /// Whether `change` is later than all that are stored of its rule, or is a disarming that is
+  /// later than all of its disarmings.
+  [[nodiscard]] bool is_latest_change(const program::ArmingChange& change) const;
+  /// The date of the latest arming in the history of `rule`, or 0.
+  [[nodiscard]] WallTime find_arming_time(std::uint32_t rule) const;
+  /// The latest one in the history of `rule`.
+  [[nodiscard]] std::optional<DisarmedPeriod> find_disarmed_period(std::uint32_t rule) const;
   void record_rejection(const program::ArmingChange& change);
   /// Sets `adopted_at` of the history entries that were added since the previous call.
   void stamp_adoptions(WallTime time) {
@@ -104,7 +122,10 @@ class ArmingStore {
   }
 
   /// Returns the first changes above `after_sequence`.
-  [[nodiscard]] ArmingPage read_page(std::uint64_t after_sequence) const;
+  [[nodiscard]] ArmingPage read_page(std::uint64_t after_sequence,
+                                     bool has_histories = false) const;
+  /// Appends the stored change of `rule`. With `has_history`, its earlier changes precede that.
+  void append_changes(std::uint32_t rule, bool has_history, ArmingPage& page) const;
   /// 0 if there is no change.
   [[nodiscard]] std::uint64_t get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] const program::RuleIdSet& get_disarmed_rules() const { return disarmed_rules_; }

@@ -4,8 +4,8 @@ namespace firmdb::state {
 
 void merge_arming_change(ApplyContext& context, const program::CheckedChange& checked) {
   using enum program::RuleAction;
-  if (const program::ArmingChange& change = checked.change;
-      context.state.arming.merge_change(checked)) {
+  if (const program::ArmingChange& change = checked.change; context.state.arming.merge_change(
+          checked, context.state.version.active >= kClusterVersion8)) {
     context.state.events.add_rule_change({change.changed_at,
                                           change.role,
                                           context.state.catalog.get_version(),

@@ -90,13 +90,39 @@ program::FiringOptions Lineage::decode_options() const {
   if (!reader.is_at_end()) {
     firmdb::decode_from(reader, value.step);
   }
+  if (!reader.is_at_end()) {
+    firmdb::decode_from(reader, value.extension);
+  }
   return reader.has_failed() ? program::FiringOptions() : value;
 }
 
 void Lineage::set_options(const program::FiringOptions& value) {
-  const bool is_default =
-      !value.is_shadow && !value.hold_off && !value.requested_site && !value.error && !value.step;
-  options = is_default ? Bytes() : encode_bytes(value);
+  const bool is_extended = !value.extension.rules.empty() || value.extension.is_step();
+  if (!value.is_shadow && !value.hold_off && !value.requested_site && !value.error && !value.step &&
+      !is_extended) {
+    options = Bytes();
+    return;
+  }
+  ByteWriter writer;
+  boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field) {
+    if (is_extended || !std::is_same_v<Field, program::OptionsExtension>) {
+      firmdb::encode_to(writer, field);
+    }
+  });
+  options = Bytes(writer.get_view());
+}
+
+void Firing::edit_descriptions(absl::FunctionRef<void(TransactionInfo&)> edit) {
+  const auto edit_description = [&](Bytes& encoded) {
+    Description decoded = decode_bytes<Description>(encoded).value();
+    edit(decoded.info);
+    encoded = encode_bytes(decoded);
+    return decoded.info.id;
+  };
+  id = edit_description(description);
+  if (contingency) {
+    contingency->id = edit_description(contingency->description);
+  }
 }
 
 Firing Firing::take_contingency() {

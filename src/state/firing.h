@@ -228,6 +228,8 @@ struct Firing {
   }
   /// Requires `episode`. Unless that is handed over, the sensor is at `source`.
   [[nodiscard]] FamilyId compute_family_id(ShardId source) const;
+  /// Applies `edit` to its description, and then to its contingency's. It may change their ids.
+  void edit_descriptions(absl::FunctionRef<void(TransactionInfo&)> edit);
   /// Requires `contingency`, and removes it.
   Firing take_contingency();
   [[nodiscard]] Duration get_contingency_reserve() const {

@@ -1,5 +1,6 @@
 #include "base/assert.h"
 #include "state/apply_context.h"
+#include "state/step_members.h"
 
 namespace firmdb::state {
 namespace {
@@ -65,9 +66,7 @@ void add_children(ApplyContext& context, const Firing* parent, Completion& compl
     if (!child.lineage.is_step()) [[likely]] {
       limit_data_deadline(child.lineage);
     } else if (child.episode) {
-      // Invariant (P4): to its episode, a scheduled step is a write, which no retry repeats.
-      context.members.settle_member(child, FiringResult::kWritten);
-      child.episode.reset();
+      unlink_step(context, child);
     }
     add_firing(context, std::move(child));
   }
@@ -84,7 +83,11 @@ void settle_firing(ApplyContext& context, Firing& firing, const Verdict& verdict
                    FiringResult result, bool needs_contingency) {
   if (firing.contingency && needs_contingency) {
     // The contingency replaces it in its episode.
-    add_firing(context, firing.take_contingency());
+    Firing contingency = firing.take_contingency();
+    if (contingency.is_result_unknown() && contingency.lineage.is_step()) {
+      contingency.episode.reset();
+    }
+    add_firing(context, std::move(contingency));
     if (firing.episode) {
       context.observer.on_firing_ended(firing);
     }
@@ -111,8 +114,14 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
   Firing* firing = id.is_from_client() ? nullptr : context.state.firings.select_firing(id);
   FIRMDB_ASSERT(id.is_from_client() || firing != nullptr);
   // A firing that is held off runs no contingency, but its episode retries it.
-  const FiringResult result =
-      verdict.status == Status::kCommitted ? result_if_committed : FiringResult::kFailed;
+  const bool is_committed = verdict.status == Status::kCommitted;
+  FiringResult result = is_committed ? result_if_committed : FiringResult::kFailed;
+  const bool has_written = result == FiringResult::kWritten;
+  if (firing != nullptr && !firing->lineage.options.empty() && relink_step(*firing) &&
+      (is_committed || verdict.error.reason == Reason::kCanceled)) [[unlikely]] {
+    // Invariant (P4): no retry repeats a step that has run, or that an operator has canceled.
+    result = FiringResult::kWritten;
+  }
   const bool needs_contingency = verdict.has_failed();
   if (firing != nullptr) {
     context.members.prepare_outcome(*firing);
@@ -141,8 +150,7 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
   const ByteView outcome =
       context.state.outcomes.add_outcome(id, description, verdict, completion.output);
   if (firing != nullptr) {
-    context.state.events.add_firing(*firing, outcome, verdict.decided_at, completion,
-                                    result == FiringResult::kWritten);
+    context.state.events.add_firing(*firing, outcome, verdict.decided_at, completion, has_written);
   }
   context.observer.on_outcome_logged(id, verdict, outcome.substr(description.size()));
   add_children(context, firing, completion);
@@ -197,11 +205,12 @@ void apply_record(ApplyContext& context, const HandoffDoneRecord& record) {
 
 void apply_record(ApplyContext& context, const HandoffResultRecord& record) {
   if (Firing* firing = context.state.firings.find_for_update(record.id)) {
+    relink_step(*firing);
     if (record.result == FiringResult::kWritten) {
       context.state.first_writes.add_handoff(context.state, *firing, nullptr);
     }
     settle_member(context, *firing, record.result);
-    firing->episode.reset();
+    clear_link(*firing);
   }
 }
 
@@ -243,11 +252,11 @@ void apply_record(ApplyContext& context, const RefusalRecord& record) {
 
 void apply_record(ApplyContext& context, const HandoffProgressRecord& record) {
   Firing* firing = context.state.firings.find_for_update(record.id);
-  if (firing != nullptr && firing->episode) {
+  if (firing != nullptr && (firing->episode || relink_step(*firing))) {
     context.state.first_writes.add_handoff(context.state, *firing, &record.progress);
     context.members.settle_handoff(*firing, record.progress);
     context.observer.on_firing_ended(*firing);
-    firing->episode.reset();
+    clear_link(*firing);
   }
 }
 
@@ -267,6 +276,40 @@ void apply_record(ApplyContext& context, const HandoffUnknownRecord& record) {
 
 void apply_record(ApplyContext& context, const HandoffReleaseRecord& record) {
   erase_key(context.state.handed_families, record.id);
+}
+
+void apply_record(ApplyContext& context, const StepMoveRecord& record) {
+  const Firing* const stored = context.state.firings.find(record.id);
+  if (stored == nullptr) {
+    return;
+  }
+  Firing step = *stored;
+  context.state.firings.erase_firing(record.id);
+  step.edit_descriptions([&](TransactionInfo& info) {
+    info.id = info.id == record.id ? record.new_id : record.new_contingency_id;
+  });
+  add_firing(context, std::move(step));
+}
+
+void StepDelayRecord::apply_to(Firing& step) const {
+  const Duration shift = forward_step - correction;
+  step.edit_descriptions([&](TransactionInfo& info) {
+    info.event_time += shift;
+    info.deadline += shift;
+  });
+  step.lineage.step_offset += correction;
+  program::FiringOptions options = step.lineage.decode_options();
+  options.extension.forward_offset += forward_step;
+  if (options.hold_off) {
+    options.hold_off->ends_at += shift;
+  }
+  step.lineage.set_options(options);
+}
+
+void apply_record(ApplyContext& context, const StepDelayRecord& record) {
+  if (Firing* step = context.state.firings.find_for_update(record.id)) {
+    record.apply_to(*step);
+  }
 }
 
 void apply_record(ApplyContext& context, const HandoffOverdueRecord& record) {

@@ -129,12 +129,32 @@ struct OwnerRecord {
   std::string role;
 };
 
+/// Hands the delayed step `id`, which has waited here, to the site that it was requested for.
+struct StepMoveRecord {
+  TransactionId id;
+  /// These name its new home. The second is unused without a contingency.
+  TransactionId new_id;
+  TransactionId new_contingency_id;
+};
+
+/// Moves the times of the delayed step `id` along with the steps of site time since they were
+/// computed, so that its outcome has the deadline that it runs with.
+struct StepDelayRecord {
+  TransactionId id;
+  /// The sum of the forward steps, and the part of it that backward steps have undone.
+  Duration forward_step{};
+  Duration correction{};
+
+  void apply_to(Firing& step) const;
+};
+
 /// New tags: 78 to 93.
 using FiringRecords =
     TaggedVariant<Tagged<14, HandoffDoneRecord>, Tagged<15, HandoffResultRecord>,
                   Tagged<16, UnorderedRecord>, Tagged<17, OwnerRecord>, Tagged<24, RefusalRecord>,
                   Tagged<36, HandoffReleaseRecord>, Tagged<44, HandoffOverdueRecord>,
-                  Tagged<78, Firing>, Tagged<79, FinishRecord>, Tagged<80, HandoffRecord>,
+                  Tagged<51, StepMoveRecord>, Tagged<52, StepDelayRecord>, Tagged<78, Firing>,
+                  Tagged<79, FinishRecord>, Tagged<80, HandoffRecord>,
                   Tagged<81, HandoffProgressRecord>, Tagged<82, HandoffUnknownRecord>>;
 
 struct ApplyContext;
@@ -150,5 +170,7 @@ void apply_record(ApplyContext& context, const HandoffProgressRecord& record);
 void apply_record(ApplyContext& context, const HandoffUnknownRecord& record);
 void apply_record(ApplyContext& context, const HandoffReleaseRecord& record);
 void apply_record(ApplyContext& context, const HandoffOverdueRecord& record);
+void apply_record(ApplyContext& context, const StepMoveRecord& record);
+void apply_record(ApplyContext& context, const StepDelayRecord& record);
 
 }  // namespace firmdb::state

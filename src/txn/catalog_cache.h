@@ -35,6 +35,9 @@ class CatalogCache {
   /// Requires has_reached(0).
   [[nodiscard]] const CatalogPointer& get_latest() const { return catalogs_.front(); }
 
+  /// Newest first.
+  [[nodiscard]] const std::deque<CatalogPointer>& get_versions() const { return catalogs_; }
+
   /// A version that was skipped is replaced by the next one, if the versions before and after it
   /// share all procedures.
   [[nodiscard]] CatalogPointer find_version(program::CatalogVersion version) const {

@@ -26,7 +26,7 @@ Coordinator::Coordinator(site::LeaderContext& context, const CatalogCache& catal
     : context_(context),
       listener_(listener),
       execution_({context, catalogs, firings, *this, admission_, decider_, locks}),
-      steps_(context, catalogs, *this) {
+      steps_(context, catalogs, firings, *this) {
   decider_.inherit_blocks();
   results_.inherit_results([this](const state::AttemptHeader& header) { inherit_attempt(header); });
   context_.state.firings.visit_all([&](const state::Firing& firing) {
@@ -226,6 +226,11 @@ void Coordinator::on_attempt_aborted(Transaction& owner, WallTime voted_at, Wall
     discard_transaction(owner);
   } else if (owner.client && owner.client->error) {
     abort_transaction(owner, *owner.client->error);
+  } else if (is_inherited && owner.lineage.is_step()) {
+    // The scheduler selects its catalog version, and may cancel it.
+    const state::Firing& step = *context_.state.firings.find(owner.info.id);
+    discard_transaction(owner);
+    steps_.schedule_step(step);
   } else if (is_inherited &&
              (owner.client ||
               (deadline - owner.get_contingency_reserve() > get_time() &&

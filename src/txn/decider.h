@@ -53,6 +53,8 @@ class Decider {
   [[nodiscard]] Transaction* find_owner(const AttemptId& id) const;
   [[nodiscard]] state::ShardList list_participants(const AttemptId& id) const;
   [[nodiscard]] state::ShardList list_missing_voters(const AttemptId& id) const;
+  /// For a chosen attempt: the participants that are not known to have logged its outcome.
+  [[nodiscard]] state::ShardList list_unacknowledged_shards(const AttemptId& id) const;
   [[nodiscard]] bool has_witnesses(const AttemptId& id) const {
     return !find_block(id.block)->header.witnesses.empty();
   }

@@ -202,6 +202,18 @@ void Decider::handle_resolved(ShardId participant, const site::Resolved& message
   }
 }
 
+state::ShardList Decider::list_unacknowledged_shards(const AttemptId& id) const {
+  state::ShardList shards;
+  if (const OpenBlock* block = find_block(id.block)) {
+    for (const Participant& participant : block->participants) {
+      if ((participant.unacknowledged_slots & state::to_mask(id.slot)) != 0) {
+        shards.push_back(participant.shard);
+      }
+    }
+  }
+  return shards;
+}
+
 // Invariant (P1): a block is forgotten only after each participant has logged every commit.
 void Decider::forget_if_settled(OpenBlock& block) {
   if (block.is_settled() && !std::exchange(block.is_forgetting, true)) {

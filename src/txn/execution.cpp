@@ -46,8 +46,8 @@ bool has_effective_options(const state::Lineage& lineage, ShardId shard) {
     return false;
   }
   const program::FiringOptions options = lineage.decode_options();
-  return options.is_shadow || options.hold_off || options.error ||
-         options.requested_site != get_site(shard);
+  return options.is_shadow || options.hold_off || options.error || options.step ||
+         options.requested_site.value_or(get_site(shard)) != get_site(shard);
 }
 
 bool is_hold_off_site(const state::Lineage& lineage, ShardId shard) {

@@ -5,6 +5,7 @@
 #include "txn/commit_timing.h"
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
+#include "txn/input_writes.h"
 #include "txn/outcome_limits.h"
 #include "txn/outdated_block.h"
 #include "txn/round_trips.h"
@@ -222,6 +223,10 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
   if ((transaction.is_episode_member() || effects.owns_hold_off) &&
       !transaction.needs_exact_reads && context_.node.options.use_intents) {
     require_changed_row(writes_);
+  }
+  if (transaction.client) {
+    transaction.client->input_shards =
+        list_input_shards(*transaction.catalog, writes_, context_.get_shard());
   }
   // An islanded site must commit its own writes, so those need no witness at another site.
   const bool is_local =

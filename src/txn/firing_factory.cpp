@@ -1,12 +1,11 @@
 #include "txn/firing_factory.h"
 
-#include <xxhash.h>
-
 #include "program/code.h"
 #include "program/rule_set.h"
 #include "state/firing_id.h"
 #include "txn/child_home.h"
 #include "txn/child_keys.h"
+#include "txn/step_arguments.h"
 
 namespace firmdb::txn {
 namespace {
@@ -30,8 +29,24 @@ state::EpisodeLink make_child_link(const state::EpisodeLink& parent) {
                         .fences = parent.extension.fences}};
 }
 
+/// Ignores the id 0.
+void add_ancestor(program::OptionsExtension& extension, program::RuleId rule) {
+  if (rule != 0 && std::ranges::count(extension.rules, rule, &program::AncestorRule::id) == 0) {
+    extension.rules.push_back({rule});
+  }
+}
+
+void add_ancestors(state::Lineage& lineage, std::span<const program::RuleId> rules) {
+  program::FiringOptions options = lineage.decode_options();
+  for (const program::RuleId rule : rules) {
+    add_ancestor(options.extension, rule);
+  }
+  lineage.set_options(options);
+}
+
 /// The origin of a step. It takes the delay out of `trigger`.
-FiringOrigin make_step_origin(FiringOrigin origin, program::Trigger& trigger) {
+FiringOrigin make_step_origin(const site::LeaderContext& context, FiringOrigin origin,
+                              program::Trigger& trigger) {
   const Duration delay = *std::exchange(trigger.delay, std::nullopt);
   origin.event_time += delay;
   trigger.deadline = trigger.deadline.value_or(kDefaultDeadline);
@@ -43,9 +58,25 @@ FiringOrigin make_step_origin(FiringOrigin origin, program::Trigger& trigger) {
     options.hold_off->ends_at += delay;
   }
   options.step = {origin.step_rule};
+  program::OptionsExtension& extension = options.extension;
+  if (context.state.version.active >= kClusterVersion8) {
+    extension.scheduled_at = context.node.now.wall;
+    extension.forward_offset = context.log.get_forward_offset();
+    add_ancestor(extension, origin.lineage.root_rule);
+    add_ancestor(extension, origin.step_rule);
+    for (const program::RuleId rule : std::exchange(trigger.invocation.inline_rules, {})) {
+      add_ancestor(extension, rule);
+    }
+    for (program::AncestorRule& rule : extension.rules) {
+      rule.armed_at = context.state.arming.find_arming_time(rule.id);
+    }
+  }
   const auto add_signature = [&](const program::Invocation& invocation) {
     if (const program::Program* procedure = origin.catalog->find_procedure(invocation.procedure)) {
       options.step->signatures.push_back(hash_signature(*procedure));
+      if (extension.is_step()) {
+        extension.parameters.push_back(list_parameters(*procedure));
+      }
     }
   };
   add_signature(trigger.invocation);
@@ -67,15 +98,6 @@ program::RuleId find_step_rule(const Transaction& parent, const program::Trigger
 }
 
 }  // namespace
-
-std::uint64_t hash_signature(const program::Program& procedure) {
-  std::uint64_t hash = XXH3_64bits(procedure.name.data(), procedure.name.size());
-  for (const program::Parameter& parameter : procedure.code->parameters) {
-    hash = XXH3_64bits_withSeed(parameter.name.data(), parameter.name.size(),
-                                hash + static_cast<std::uint64_t>(parameter.type));
-  }
-  return hash;
-}
 
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
                                                     const program::Trigger& trigger, WallTime now) {
@@ -163,9 +185,10 @@ TransactionInfo FiringFactory::make_info(const FiringOrigin& origin, program::Tr
 state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Trigger&& trigger,
                                          std::uint32_t position, TransactionInfo* decoded_info) {
   if (trigger.delay) [[unlikely]] {
-    const FiringOrigin step_origin = make_step_origin(origin, trigger);
+    const FiringOrigin step_origin = make_step_origin(context_, origin, trigger);
     return make_firing(step_origin, std::move(trigger), position, decoded_info);
   }
+  const std::vector<program::RuleId> inline_rules = std::move(trigger.invocation.inline_rules);
   state::Description description{make_info(origin, trigger, position), origin.reading};
   const SiteId site = trigger.site.value_or(origin.default_site.value_or(context_.get_site()));
   const ShardId home = get_home_shard(description.info.id);
@@ -174,6 +197,9 @@ state::Firing FiringFactory::make_firing(const FiringOrigin& origin, program::Tr
                        origin.lineage};
   if (trigger.is_shadow && !firing.lineage.is_step()) [[unlikely]] {
     firing.lineage.set_options({.is_shadow = true});
+  }
+  if (!inline_rules.empty() && context_.state.version.active >= kClusterVersion8) [[unlikely]] {
+    add_ancestors(firing.lineage, inline_rules);
   }
   // A firing that its home does not expect names that site too, for rules::OverdueHandoffMonitor.
   const bool is_unexpected =
@@ -217,9 +243,14 @@ FiringOrigin FiringFactory::make_child_origin(const Transaction& parent, WallTim
   if (!parent.lineage.options.empty()) [[unlikely]] {
     program::FiringOptions options = parent.lineage.decode_options();
     origin.default_site = options.requested_site ? options.requested_site : origin.default_site;
-    origin.lineage.set_options({.is_shadow = origin.lineage.is_shadow()});
-    if (options.hold_off && !effects.owns_hold_off) {
-      origin.lineage.set_options({options.is_shadow, std::move(options.hold_off)});
+    origin.lineage.set_options(
+        {.is_shadow = options.is_shadow,
+         .hold_off = effects.owns_hold_off ? std::nullopt : std::move(options.hold_off),
+         .extension = {std::move(options.extension.rules)}});
+  }
+  if (info.depth > 0 && !info.rule.empty() && context_.state.version.active >= kClusterVersion8) {
+    if (const program::Rule* rule = parent.catalog->rules->find_rule(info.rule)) {
+      add_ancestors(origin.lineage, {&rule->id, 1});
     }
   }
   // The children of shadow rules take nothing from the others.
@@ -235,6 +266,7 @@ FiringOrigin FiringFactory::make_child_origin(const Transaction& parent, WallTim
 bool FiringFactory::is_plain_child(const FiringOrigin& origin,
                                    const program::Trigger& trigger) const {
   return !trigger.is_shadow && !trigger.contingency && !trigger.error && !trigger.delay &&
+         trigger.invocation.inline_rules.empty() &&
          trigger.site.value_or(*origin.default_site) == context_.get_site();
 }
 

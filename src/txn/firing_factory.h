@@ -38,9 +38,6 @@ struct FiringOrigin {
   const program::Catalog* catalog = nullptr;
 };
 
-/// Hashes the name of `procedure`, and the names and types of its parameters in their order.
-std::uint64_t hash_signature(const program::Program& procedure);
-
 std::pair<WallTime, DeadlineSource> derive_deadline(const FiringOrigin& origin,
                                                     const program::Trigger& trigger, WallTime now);
 

@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include "program/rule_set.h"
+#include "state/firing_id.h"
+#include "txn/child_home.h"
 #include "txn/coordinator.h"
 #include "txn/firing_factory.h"
+#include "txn/step_arguments.h"
 
 namespace firmdb::txn {
 namespace {
@@ -12,6 +15,12 @@ namespace {
 /// Criticality 0 may fill half of it, and each criticality a thirtieth more.
 constexpr std::size_t kMaxStepBytes = std::size_t{64} << 20U;
 constexpr int kMaxStepsPerPoll = 64;
+constexpr int kCanceledQueueIndex = kMaxCriticality + 1;
+/// A step that is due checks at this interval whether its catalog has been compiled.
+constexpr Duration kCatalogPollInterval = std::chrono::milliseconds(2);
+constexpr Duration kMoveInterval = std::chrono::milliseconds(50);
+/// A step that is due sooner than this and a round trip stays, because its handoff could delay it.
+constexpr Duration kMinMoveLead = std::chrono::milliseconds(100);
 
 /// Includes the copy in the replicated state.
 std::size_t estimate_step_bytes(const state::Firing& firing) {
@@ -19,62 +28,68 @@ std::size_t estimate_step_bytes(const state::Firing& firing) {
               (firing.contingency ? firing.contingency->description.size() : 0));
 }
 
-program::StepOptions get_step_options(const state::Firing& firing) {
-  return firing.lineage.decode_options().step.value_or(program::StepOptions());
-}
-
-/// 0 stands for no rule.
-std::array<program::RuleId, 2> list_rules(const state::Firing& firing) {
-  return {firing.lineage.root_rule, get_step_options(firing).rule};
-}
-
-/// Whether `catalog` has other parameters for the procedure of `firing` or of its contingency than
-/// those for which their arguments were evaluated.
-bool has_changed_signature(const program::Catalog& catalog, const state::Firing& firing) {
-  const program::StepOptions options = get_step_options(firing);
-  const auto has_changed = [&](const state::Firing& call) {
-    const program::Program* const procedure = catalog.find_procedure(call.decode_info().procedure);
-    return procedure != nullptr &&
-           std::ranges::count(options.signatures, hash_signature(*procedure)) == 0;
-  };
-  return has_changed(firing) ||
-         (firing.contingency && has_changed(state::Firing(firing).take_contingency()));
+std::vector<program::AncestorRule> list_rules(const state::Firing& firing,
+                                              const program::FiringOptions& options) {
+  std::vector<program::AncestorRule> rules = options.extension.rules;
+  if (!options.extension.is_step()) {
+    rules = {{firing.lineage.root_rule}, {options.step->rule}};
+    std::erase_if(rules, [](const program::AncestorRule& rule) { return rule.id == 0; });
+  }
+  return rules;
 }
 
 }  // namespace
 
-std::string StepScheduler::describe_inactive_rule(program::RuleId rule) const {
-  const program::Catalog* const catalog =
-      catalogs_.has_reached(0) ? catalogs_.get_latest().get() : nullptr;
-  const state::ArmingStore& arming = context_.state.arming;
-  if (arming.get_disarmed_rules().contains(rule)) {
-    return fmt::format("rule {} is disarmed", arming.get_change(rule).rule_name);
+StepScheduler::RuleStatus StepScheduler::get_rule_status(program::RuleId rule) const {
+  RuleStatus status{context_.state.arming.find_disarmed_period(rule)};
+  for (const CatalogPointer& catalog : catalogs_.get_versions()) {
+    // A catalog can be older than the rule.
+    if (const program::Rule* compiled = catalog->rules->find_rule(rule);
+        compiled != nullptr ? !compiled->is_enabled : rule < catalog->source.next_id) {
+      status.inactive_version = catalog->source.version;
+      status.inactivity = compiled != nullptr ? fmt::format("rule {} is disabled", compiled->name)
+                                              : "its rule is dropped";
+      break;
+    }
   }
-  // A new leader's catalog can be older than the rule.
-  if (rule == 0 || catalog == nullptr || rule >= catalog->source.next_id) {
-    return {};
+  return status;
+}
+
+std::string StepScheduler::describe_cancellation(const Step& step,
+                                                 const program::AncestorRule& rule,
+                                                 const RuleStatus& status) const {
+  // A disarming that has been undone counts if the step's source had not heard of its end, unless
+  // it had certainly ended before the step was scheduled.
+  if (const std::optional<state::DisarmedPeriod>& period = status.disarmed_period;
+      period && (period->armed_at == WallTime::max() ||
+                 (period->disarmed_at >= rule.armed_at &&
+                  period->armed_at > step.scheduled_at - program::kMaxStartLead))) {
+    return fmt::format("rule {} is disarmed", context_.state.arming.get_change(rule.id).rule_name);
   }
-  const program::Rule* const compiled = catalog->rules->find_rule(rule);
-  if (compiled == nullptr) {
-    return "its rule is dropped";
-  }
-  return compiled->is_enabled ? "" : fmt::format("rule {} is disabled", compiled->name);
+  // An older catalog says nothing about the rule that has fired.
+  return status.inactive_version >= step.firing.lineage.catalog_version ? status.inactivity : "";
 }
 
 void StepScheduler::add_step(StepKey key, Step step) {
-  for (const program::RuleId rule : list_rules(step.firing)) {
-    // An older catalog says nothing about the rule that has fired.
-    if (step.cancellation.empty() && (catalogs_.has_reached(step.firing.lineage.catalog_version) ||
-                                      context_.state.arming.get_disarmed_rules().contains(rule))) {
-      step.cancellation = describe_inactive_rule(rule);
+  for (const program::AncestorRule& rule : step.rules) {
+    const auto known = steps_by_rule_.find(rule.id);
+    const RuleStatus& status = known != steps_by_rule_.end()
+                                   ? known->second.status
+                                   : (steps_by_rule_[rule.id] = {get_rule_status(rule.id)}).status;
+    if (step.cancellation.empty()) {
+      step.cancellation = describe_cancellation(step, rule, status);
     }
   }
   if (!step.cancellation.empty()) {
-    key.first = WallTime::min();
-  } else {
-    for (const program::RuleId rule : list_rules(step.firing)) {
-      keys_by_rule_[rule].insert(key);
-    }
+    key = {kCanceledQueueIndex, WallTime::min(), key.id};
+    step.rules.clear();
+    step.requested_site.reset();
+  }
+  for (const program::AncestorRule& rule : step.rules) {
+    steps_by_rule_[rule.id].keys.insert(key);
+  }
+  if (step.requested_site) {
+    keys_by_site_[*step.requested_site].insert(key);
   }
   byte_count_ += estimate_step_bytes(step.firing);
   FIRMDB_ASSERT(steps_.emplace(key, std::move(step)).second);
@@ -83,18 +98,22 @@ void StepScheduler::add_step(StepKey key, Step step) {
 StepScheduler::Step StepScheduler::take_step(StepKey key) {
   Step step = std::move(steps_.extract(key).mapped());
   byte_count_ -= estimate_step_bytes(step.firing);
-  for (const program::RuleId rule : list_rules(step.firing)) {
-    if (const auto keys = keys_by_rule_.find(rule);
-        keys != keys_by_rule_.end() && keys->second.erase(key) > 0 && keys->second.empty()) {
-      keys_by_rule_.erase(keys);
-    }
+  for (const program::AncestorRule& rule : step.rules) {
+    steps_by_rule_[rule.id].keys.erase(key);
+  }
+  if (const auto keys =
+          step.requested_site ? keys_by_site_.find(*step.requested_site) : keys_by_site_.end();
+      keys != keys_by_site_.end()) {
+    keys->second.erase(key);
   }
   return step;
 }
 
 void StepScheduler::schedule_step(const state::Firing& firing) {
   const TransactionInfo info = firing.decode_info();
-  const Criticality criticality = firing.lineage.is_shadow() ? 0 : info.criticality;
+  const program::FiringOptions options = firing.lineage.decode_options();
+  const Criticality criticality =
+      options.is_shadow ? 0 : std::min(info.criticality, kMaxCriticality);
   const std::size_t max_bytes =
       kMaxStepBytes / (std::size_t{2} * kMaxCriticality) * (kMaxCriticality + criticality);
   if (checked_versions_ && byte_count_ + estimate_step_bytes(firing) > max_bytes) {
@@ -103,14 +122,27 @@ void StepScheduler::schedule_step(const state::Firing& firing) {
         {Reason::kLimitExceeded, "the site has no memory for further delayed steps"});
     return;
   }
-  add_step({info.event_time + firing.lineage.step_offset, firing.id}, {firing});
+  const bool is_extended = options.extension.is_step();
+  Step step{firing, list_rules(firing, options),
+            is_extended ? options.extension.scheduled_at : WallTime::max(),
+            is_extended ? options.extension.forward_offset : context_.log.get_forward_offset()};
+  // Only the log counts it in its family, so that it is not ordered with its sensor's firings.
+  step.firing.episode.reset();
+  if (is_extended && options.requested_site != context_.get_site() && !options.is_shadow &&
+      !options.error && state::get_firing_source(firing.id) == context_.get_shard()) {
+    step.requested_site = options.requested_site;
+  }
+  const WallTime due_at = info.event_time + firing.lineage.step_offset - step.forward_offset;
+  add_step({kMaxCriticality - criticality, due_at, firing.id}, std::move(step));
 }
 
 void StepScheduler::cancel_inactive_steps() {
+  absl::erase_if(steps_by_rule_, [](const auto& entry) { return entry.second.keys.empty(); });
   std::vector<StepKey> keys;
-  for (const auto& [rule, rule_keys] : keys_by_rule_) {
-    if (!describe_inactive_rule(rule).empty()) {
-      keys.insert(keys.end(), rule_keys.begin(), rule_keys.end());
+  for (auto& [rule, steps] : steps_by_rule_) {
+    if (RuleStatus status = get_rule_status(rule); status != steps.status) {
+      steps.status = std::move(status);
+      keys.insert(keys.end(), steps.keys.begin(), steps.keys.end());
     }
   }
   for (const StepKey& key : keys) {
@@ -120,30 +152,75 @@ void StepScheduler::cancel_inactive_steps() {
   }
 }
 
-void StepScheduler::finish_step(Step step) {
+void StepScheduler::move_steps() {
+  next_move_at_ = context_.node.now.monotonic + kMoveInterval;
+  for (auto& [site, keys] : keys_by_site_) {
+    const ShardId home = select_child_shard(context_.node, site, {});
+    context_.router.prepare_contact(home);
+    if (!context_.router.is_reachable(home) || !context_.router.has_heard_recently(home)) {
+      continue;
+    }
+    const WallTime min_due_at =
+        context_.log.get_step_free_time() + kMinMoveLead + context_.router.get_round_trip(home);
+    const int max_queue_index = kMaxCriticality - context_.router.get_link_level(home);
+    for (int count = 0;
+         count < kMaxStepsPerPoll && !keys.empty() && keys.begin()->queue_index <= max_queue_index;
+         ++count) {
+      if (const StepKey key = keys.extract(keys.begin()).value(); key.due_at > min_due_at) {
+        take_step(key);
+        context_.log.append_record(
+            state::StepMoveRecord{key.id, firings_.allocate_id(home), firings_.allocate_id(home)});
+      }
+    }
+  }
+  absl::erase_if(keys_by_site_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void StepScheduler::finish_step(StepKey key) {
+  Step step = take_step(key);
   state::Firing& firing = step.firing;
   if (!step.cancellation.empty()) {
     coordinator_.end_firing(firing, Status::kAborted,
                             {Reason::kCanceled, std::move(step.cancellation)});
     return;
   }
-  const TransactionInfo info = firing.decode_info();
-  // A step can outlast the version that scheduled it.
-  if (catalogs_.has_reached(firing.lineage.catalog_version)) {
-    const program::Catalog& catalog = *catalogs_.get_latest();
-    // Arguments are positional, so other parameters could select another row.
-    if (!has_changed_signature(catalog, firing)) {
-      firing.lineage.catalog_version = catalog.source.version;
+  if (const Duration shift = context_.log.get_forward_offset() - step.forward_offset;
+      shift > Duration()) [[unlikely]] {
+    const state::StepDelayRecord record{
+        firing.id, shift,
+        std::clamp(context_.node.steps.get_offset() - firing.lineage.step_offset, Duration(),
+                   shift)};
+    record.apply_to(firing);
+    if (context_.state.version.active >= kClusterVersion8) {
+      context_.log.append_record(record);
     }
-    if (catalog.find_procedure(info.procedure) == nullptr) {
-      coordinator_.end_firing(
-          firing, Status::kAborted,
-          {Reason::kCatalogChanged, fmt::format("procedure {} is dropped", info.procedure)});
-      return;
-    }
+    step.forward_offset += shift;
   }
+  const TransactionInfo info = firing.decode_info();
   const WallTime deadline =
       context_.node.steps.rebase_time(info.deadline, firing.lineage.step_offset);
+  if (!catalogs_.has_reached(std::max(firing.lineage.catalog_version, min_catalog_version_))) {
+    if (context_.node.now.wall < deadline) {
+      key.due_at = context_.log.get_step_free_time() + kCatalogPollInterval;
+      add_step(key, std::move(step));
+    } else {
+      coordinator_.end_firing(firing, Status::kAborted,
+                              {Reason::kDeadlineMissed, "the site is still compiling its catalog"});
+    }
+    return;
+  }
+  // A step can outlast the version that scheduled it.
+  const program::Catalog& catalog = *catalogs_.get_latest();
+  if (firing.lineage.catalog_version != catalog.source.version &&
+      try_rebind_arguments(catalog, firing)) {
+    firing.lineage.catalog_version = catalog.source.version;
+  }
+  if (catalog.find_procedure(info.procedure) == nullptr) {
+    coordinator_.end_firing(
+        firing, Status::kAborted,
+        {Reason::kCatalogChanged, fmt::format("procedure {} is dropped", info.procedure)});
+    return;
+  }
   coordinator_.get_admission().admit_firing(std::move(firing), info.criticality, deadline);
 }
 
@@ -153,15 +230,26 @@ MonotonicTime StepScheduler::poll() {
   if (std::exchange(checked_versions_, versions) != versions) {
     cancel_inactive_steps();
   }
-  const WallTime now = context_.node.get_steady_time();
-  for (int count = 0; !steps_.empty(); ++count) {
-    const StepKey key = steps_.begin()->first;
-    if (key.first > now || count == kMaxStepsPerPoll) {
-      return context_.node.now.monotonic + (std::max(key.first, now) - now);
-    }
-    finish_step(take_step(key));
+  const MonotonicTime poll_time = context_.node.now.monotonic;
+  if (!keys_by_site_.empty() && poll_time >= next_move_at_) [[unlikely]] {
+    move_steps();
   }
-  return MonotonicTime::max();
+  const WallTime now = context_.log.get_step_free_time();
+  MonotonicTime next_time = keys_by_site_.empty() ? MonotonicTime::max() : next_move_at_;
+  int count = 0;
+  for (auto entry = steps_.begin(); entry != steps_.end();) {
+    const StepKey key = entry->first;
+    if (key.due_at > now) {
+      next_time = std::min(next_time, poll_time + (key.due_at - now));
+      entry = steps_.lower_bound({key.queue_index + 1, WallTime::min(), {}});
+    } else if (count++ == kMaxStepsPerPoll) {
+      return poll_time;
+    } else {
+      finish_step(key);
+      entry = steps_.lower_bound({key.queue_index, WallTime::min(), {}});
+    }
+  }
+  return next_time;
 }
 
 }  // namespace firmdb::txn

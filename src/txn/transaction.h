@@ -217,6 +217,8 @@ struct ClientRequest {
   std::optional<Error> error;
   /// See protocol::Execute.
   Timestamp min_timestamp{};
+  /// list_input_shards() of the latest attempt.
+  state::ShardList input_shards;
 
   [[nodiscard]] bool is_interactive() const { return mode >= protocol::ExecuteMode::kStatement; }
 };

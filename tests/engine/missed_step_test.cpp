@@ -41,6 +41,18 @@ TEST_F(MissedStepTest, ReadingExpiresIfTheNextLeaderWasPausedAcrossAStepAndItsCo
   EXPECT_THAT(read_sample(), is_aborted(Reason::kStaleReading));
 }
 
+TEST_F(MissedStepTest, ReadingSurvivesIfTheNextLeaderMissedALoggedStepAndItsLoggedCorrection) {
+  faults.isolate_from_replicas(*followers[0], 200ms);
+  run_for(50ms);
+  faults.step_clocks({&leader, followers[1]}, -50ms, 100ms);
+  run_for(300ms);
+  publish_sample({});
+  leader.get_shard().transfer_leadership(followers[0]->get_id().replica);
+  run_for(200ms);
+  ASSERT_EQ(&get_leader(0), followers[0]);
+  EXPECT_THAT(read_sample(), is_committed());
+}
+
 TEST_F(MissedStepTest, ReadingSurvivesARollingRestartAfterAnEarlierStep) {
   faults.step_clocks(cluster.list_replicas(0), -1s, 1h);
   run_for(3s);

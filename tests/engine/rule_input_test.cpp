@@ -1,5 +1,5 @@
 // Windows and settings in rules: docs/signals.md.
-#include "tests/engine/scheme_fixture.h"
+#include "tests/engine/input_rule_fixture.h"
 
 namespace firmdb::sim {
 namespace {
@@ -12,17 +12,9 @@ using testing::SizeIs;
 constexpr std::string_view kPickupMw =
     "(SELECT pickup_mw FROM line_setting WHERE site = NEW.site AND line = NEW.line)";
 
-class RuleInputTest : public SchemeTest {
+class RuleInputTest : public InputRuleTest {
  public:
-  using SchemeTest::SchemeTest;
-
-  void define_rule(std::string_view condition, std::string_view action = "shed_block(0, 50)") {
-    define(
-        fmt::format("CREATE OR REPLACE RULE trip AS ON UPDATE TO tie_flow WHERE {} "
-                    "DO ALSO SELECT trigger_transaction({});",
-                    condition, action));
-    run_for(100ms);
-  }
+  using InputRuleTest::InputRuleTest;
 
   /// Unlike publish_flows(), it leaves no pause.
   void feed_flows(const Series& series, std::int64_t line = 1) {

@@ -1,6 +1,5 @@
 """Runs each rule of examples/schemes on a cluster, through the Python client."""
 
-import itertools
 import math
 import random
 import time
@@ -24,6 +23,7 @@ class SchemesTest(ClusterTestCase):
         self.addCleanup(
             self.client.apply_definitions,
             "DROP PROCEDURE IF EXISTS check_corridor, shed_block, open_breaker, check_breaker;"
+            "DROP PROCEDURE IF EXISTS require_check; DROP TABLE IF EXISTS breaker_check;"
             "DROP TABLE bus_frequency, tie_flow, line_setting, breaker, load_relief;",
         )
 
@@ -84,9 +84,16 @@ class SchemesTest(ClusterTestCase):
         with self.client.follow_outcomes(0, raise_on_silence=False) as stream:
             sampled_at = datetime.now(UTC)
             self.client.publish_readings("tie_flow", [(0, 1, 5000.0, sampled_at)])
-            outcomes = iter(lambda: stream.read_record(timeout=TIMEOUT_SECONDS), None)
+            records = iter(lambda: stream.read_record(timeout=TIMEOUT_SECONDS), None)
             # An earlier test's firing may still end.
-            trip, check = itertools.islice((x for x in outcomes if "breaker" in x.procedure), 2)
+            outcomes = (x for x in records if "breaker" in x.procedure)
+            trip = next(outcomes)
+            time.sleep(0.15)
+            self.assertEqual(self.query_csv("SELECT is_open, is_backup_open FROM breaker"), ["t,f"])
+            self.client.publish_readings(
+                "tie_flow", [(0, 1, 5000.0, sampled_at + timedelta(milliseconds=150))]
+            )
+            check = next(outcomes)
         self.assertEqual((trip.procedure, trip.status), ("open_breaker", "committed"))
         self.assertEqual((check.procedure, check.status), ("check_breaker", "committed"))
         self.assertEqual(check.event_time - sampled_at, timedelta(milliseconds=150))

@@ -88,7 +88,10 @@ TEST_P(SlidingWindowTest, NamesTheCauseOfAnUnknownResult) {
   add_sample(100ms, 1);
   EXPECT_EQ(get_fault(add_sample(49'999us, 1)), WindowFault::kFilling);
   EXPECT_EQ(get_fault(add_sample(1us, 1)), std::nullopt);
-  EXPECT_EQ(get_fault(add_sample(100ms, std::nullopt)), std::nullopt);
+  // The remaining values span only a fifth of the length.
+  EXPECT_EQ(get_fault(add_sample(100ms, std::nullopt)),
+            function == WindowFunction::kSlope ? std::optional(WindowFault::kTooFewSamples)
+                                               : std::nullopt);
   EXPECT_EQ(get_fault(add_sample(1us, 1)), WindowFault::kGap);
   limits.max_gap = 1s;
   EXPECT_EQ(get_fault(add_sample(300ms, std::nullopt)), WindowFault::kTooFewSamples);

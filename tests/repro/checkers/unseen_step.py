@@ -1,6 +1,7 @@
 """Starts a hold-off, restarts its site with the clock an hour ahead, and checks that it still holds."""
 
 import time
+from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 
 from checkers.clock_offset import set_clock_offset
@@ -17,7 +18,7 @@ CREATE RULE overload AS ON UPDATE TO flow DO ALSO SELECT trigger_transaction(she
 """
 
 
-def check_hold_off(case: Case, site_count: int) -> None:
+def check_hold_off(case: Case, site_count: int, on_stop: Callable[[], None] = lambda: None) -> None:
     site = site_count // 2
     cluster = case.start_cluster(site_count=site_count, replica_count=1)
     cluster.connect_client().apply_definitions(SCHEMA.format(site=site))
@@ -31,6 +32,7 @@ def check_hold_off(case: Case, site_count: int) -> None:
 
     assert count_actions_after_overload(0, 0) == 1
     cluster.kill_nodes((site, 0))
+    on_stop()
     offset_seconds = 0 if case.is_control else 3600
     cluster.start_nodes((site, 0), environment=set_clock_offset(cluster.root, offset_seconds))
     cluster.find_leader(site)
