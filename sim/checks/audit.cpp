@@ -174,15 +174,18 @@ bool is_interrupted(const Audit& audit, const TransactionRecord& firing) {
          std::ranges::all_of(family, [](const auto* member) { return member->changes.empty(); });
 }
 
-bool may_stay_due(const Audit& audit, const TransactionRecord& firing) {
+bool has_transient_failure(const Outcome& outcome) {
   constexpr std::array kReasons{Reason::kOverload,       Reason::kSuperseded,
                                 Reason::kDeadlineMissed, Reason::kSiteUnreachable,
                                 Reason::kConflict,       Reason::kLeaderChanged};
+  return std::ranges::count(kReasons, outcome.decision.error.reason) > 0;
+}
+
+bool may_stay_due(const Audit& audit, const TransactionRecord& firing) {
   const std::vector<const TransactionRecord*> family = list_family(audit, firing);
-  const auto has_transient_failure = [&](const TransactionRecord* member) {
-    return std::ranges::count(kReasons, member->streamed->record.decision.error.reason) > 0;
-  };
-  return std::ranges::any_of(family, has_transient_failure) &&
+  return std::ranges::any_of(
+             family,
+             [](const auto* member) { return has_transient_failure(member->streamed->record); }) &&
          std::ranges::all_of(family, [](const auto* member) { return member->changes.empty(); });
 }
 

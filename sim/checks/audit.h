@@ -124,5 +124,7 @@ bool is_interrupted(const Audit& audit, const TransactionRecord& firing);
 /// True if `firing` or a descendant has failed for a reason that may pass, and none of them has
 /// changed a row. A `once` rule may then fire again at a newer sample.
 bool may_stay_due(const Audit& audit, const TransactionRecord& firing);
+/// The same for one transaction, if nothing in its family writes.
+bool has_transient_failure(const Outcome& outcome);
 
 }  // namespace firmdb::sim

@@ -86,10 +86,13 @@ void check_episode(const Audit& audit, const KnownSamples& samples, const Signal
       samples.compute(WindowFunction::kMaximum, kEpisodeWindowLength);
   const bool is_alarm = maximum >= kAlarmLevel;
   const auto [first, end] = outcomes.firings.equal_range(time);
-  const bool follows_interruption =
-      first != outcomes.firings.begin() &&
-      std::prev(first)->second->decision.error.message.ends_with(state::kInterruptionMessage);
-  if (!is_alarm || (is_open && !(*is_open && follows_interruption))) {
+  const Outcome* const previous =
+      first != outcomes.firings.begin() ? std::prev(first)->second : nullptr;
+  const bool may_repeat =
+      previous != nullptr &&
+      (previous->decision.error.message.ends_with(state::kInterruptionMessage) ||
+       has_transient_failure(*previous));
+  if (!is_alarm || (is_open && !(*is_open && may_repeat))) {
     const bool is_due = is_alarm && !*is_open;
     audit.findings.expect((first != end) == is_due, "window.episode",
                           "the sample at {} expected {} firings", time, is_due ? 1 : 0);
