@@ -27,7 +27,7 @@ void Coordinator::start_early_children(Transaction& parent) {
   for (const TransactionId& id : run.early_children) {
     Transaction& child = *transactions_.find(id);
     child.parent_rows = rows;
-    child.has_speculative_parent = parent.has_unconfirmed_branch();
+    child.has_speculative_parent = parent.attempt.has_predicted_branch;
   }
 }
 

@@ -115,7 +115,8 @@ Run& Execution::begin_reader(Transaction& transaction) {
   } else if (!transaction.is_interactive() && transaction.program->can_write) {
     run.reads.request_sample_rate();
   }
-  if (transaction.avoids_locks) [[unlikely]] {
+  if (transaction.avoids_locks || transaction.speculation == SpeculationMode::kConfirming)
+      [[unlikely]] {
     run.reads.disable_locks();
   }
   readers_.emplace(reader_count_, &transaction);
@@ -259,7 +260,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
                             effects)
           : execute_deferred(execution, source, effects);
   context_.node.charge_steps(result.step_count);
-  transaction.attempt.has_predicted_branch |= effects.has_predicted_branch;
+  transaction.record_predicted_branch(effects.has_predicted_branch);
   if (is_first_call_run) {
     is_local_program_[transaction.program->id % is_local_program_.size()] =
         result.status != ExecutionStatus::kNeedsRows;
@@ -315,6 +316,7 @@ void Execution::run_transaction(Transaction& transaction) {
 
 bool Execution::try_run_template(Transaction& transaction) {
   if (transaction.program == nullptr || !transaction.program->can_write ||
+      transaction.speculation == SpeculationMode::kConfirming ||
       has_effective_options(transaction.lineage, context_.get_shard()) ||
       transaction.skips_writes() || (transaction.client && transaction.client->is_read_only)) {
     return false;
@@ -327,7 +329,7 @@ bool Execution::try_run_template(Transaction& transaction) {
     return false;
   }
   static const program::Effects kNoEffects;
-  transaction.attempt.has_predicted_branch = writes_.has_predicted_branch;
+  transaction.record_predicted_branch(writes_.has_predicted_branch);
   if (transaction.client || !writes_.result.columns.empty()) {
     transaction.attempt.get_run().result = std::exchange(writes_.result, {});
   }
@@ -526,9 +528,7 @@ void Execution::handle_conflict(Transaction& transaction, ShardId sender,
   transaction.conflict_message = std::make_unique<std::string>(error.message);
   const bool is_sensor = is_reading_key(transaction, rows.begin);
   transaction.avoids_locks = is_sensor && !transaction.attempt.header.id.has_slot();
-  if (is_sensor || !Speculator::try_resume_speculation(transaction)) {
-    transaction.locks_all_reads = transaction.program != nullptr && transaction.program->can_write;
-  }
+  transaction.locks_all_reads = transaction.program != nullptr && transaction.program->can_write;
   if (transaction.lock_plan && is_sensor) {
     record_changed_sensor(transaction);
   }

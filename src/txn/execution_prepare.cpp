@@ -233,7 +233,8 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
                                  attempt.get_expiry_lead() - context_.node.options.max_clock_error;
   Duration recovery_lead{};
   if (!plan_commit(transaction, effects, witnesses, data_deadline, recovery_lead) ||
-      (attempt.run && !writes_.parts.empty() && !check_lock_plan(transaction)) ||
+      (attempt.run && !writes_.parts.empty() &&
+       (!check_lock_plan(transaction) || speculator_.try_resume_speculation(transaction))) ||
       ((attempt.run || transaction.client) && !build_completion(transaction, data_deadline))) {
     return;
   }
@@ -255,9 +256,8 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       has_children ? list_remote_children(*run, context_.get_shard())
                    : std::vector<state::ExpectedFiring>();
   const bool is_blocked = transaction.parent_state != ParentState::kLogged;
-  const bool is_yielding =
-      (transaction.is_guessed_child() || transaction.has_unconfirmed_branch()) &&
-      can_yield(transaction, list_participants(writes_));
+  const bool is_yielding = (transaction.is_guessed_child() || attempt.has_predicted_branch) &&
+                           can_yield(transaction, list_participants(writes_));
   context_.node.charge_writes(writes_.parts.size(), writes_.bytes.size());
   coordinator_.record_owner(transaction);
   transaction.stage = Stage::kDeciding;

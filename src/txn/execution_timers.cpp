@@ -97,10 +97,9 @@ void Execution::send_requests(Transaction& transaction, std::optional<ShardId> o
       send_lock_requests(transaction, only_shard);
     }
     const state::ShardList shards = run.reads.list_pending_shards();
-    const bool is_yielding =
-        transaction.is_predicted ||
-        ((transaction.is_guessed_child() || transaction.has_unconfirmed_branch()) &&
-         can_yield(transaction, shards));
+    const bool is_yielding = transaction.is_predicted ||
+                             ((transaction.is_guessed_child() || attempt.has_predicted_branch) &&
+                              can_yield(transaction, shards));
     if (attempt.has_predicted_branch && !is_resend) {
       watch_predicted_round(transaction, shards);
     }

@@ -13,10 +13,9 @@ constexpr std::uint8_t kMaxMispredictions = 6;
 
 void Speculator::enable_speculation(const Transaction& transaction,
                                     program::ExecutionContext& execution) {
-  const bool is_allowed = transaction.speculation == SpeculationMode::kYielding ||
-                          transaction.speculation == SpeculationMode::kConfirmed;
   execution.use_speculation =
-      is_allowed && execution.use_intents && transaction.misprediction_count < kMaxMispredictions &&
+      transaction.speculation != SpeculationMode::kConfirming && execution.use_intents &&
+      transaction.misprediction_count < kMaxMispredictions &&
       !is_locking_program_[transaction.program->id % is_locking_program_.size()] &&
       !(transaction.client && transaction.client->is_read_only);
   execution.predictions = &predictions_;
@@ -39,28 +38,30 @@ void Speculator::restart_transaction(Transaction& transaction) {
       transaction, {Reason::kConflict, "a row changed on which a condition depends"}, false);
 }
 
-// The attempt has had no effect and recurs at most once, so it does not count.
+// The attempt has had no effect and cannot recur, so it does not count.
+void Speculator::restart_in_mode(Transaction& transaction, SpeculationMode mode) {
+  transaction.speculation = mode;
+  --transaction.timeline.attempt_count;
+  coordinator_.restart_transaction(transaction, {Reason::kConflict}, false);
+}
+
 bool Speculator::try_rerun_exactly(Transaction& transaction) {
   if (!std::exchange(transaction.attempt.has_predicted_branch, false)) [[likely]] {
     return false;
   }
-  transaction.speculation = transaction.speculation == SpeculationMode::kYielding
-                                ? SpeculationMode::kSuspended
-                                : SpeculationMode::kDisabled;
-  --transaction.timeline.attempt_count;
   context_.node.metrics.increment(site::Counter::kExactFallbacks);
-  coordinator_.restart_transaction(transaction, {Reason::kConflict}, false);
+  restart_in_mode(transaction, SpeculationMode::kConfirming);
   return true;
 }
 
-// If each attempt that yields on a busy row locked it, the next ones would yield to those locks.
+// An exact write of a busy row fails its validation or needs a lock, to which all other writers of
+// that row would yield in turn: journal/bugs/history_wrong_prediction_aborts_block.md.
 bool Speculator::try_resume_speculation(Transaction& transaction) {
-  if (transaction.speculation != SpeculationMode::kSuspended ||
-      !transaction.attempt.header.id.has_slot() ||
-      (transaction.lock_plan && transaction.lock_plan->is_enabled())) {
+  if (transaction.speculation != SpeculationMode::kConfirming ||
+      transaction.attempt.run->timestamp_locks) [[likely]] {
     return false;
   }
-  transaction.speculation = SpeculationMode::kConfirmed;
+  restart_in_mode(transaction, SpeculationMode::kConfirmed);
   return true;
 }
 

@@ -25,13 +25,15 @@ class Speculator {
   /// Restarts an attempt that has a predicted branch without speculation. Returns false, without
   /// any effect, for any other.
   bool try_rerun_exactly(Transaction& transaction);
-  /// Call it after a conflict on a durable row. Returns true if the next attempt speculates again,
-  /// and so needs no locks.
-  static bool try_resume_speculation(Transaction& transaction);
+  /// Restarts an attempt that writes and has only confirmed the predictions. Returns false, without
+  /// any effect, for any other.
+  bool try_resume_speculation(Transaction& transaction);
   /// The first attempt of such a program only finds the rows to lock, which it must not guess.
   void record_lock_need(const Transaction& transaction, bool needs_timestamp_locks);
 
  private:
+  void restart_in_mode(Transaction& transaction, SpeculationMode mode);
+
   site::LeaderContext& context_;
   Coordinator& coordinator_;
   program::CellPredictions predictions_;

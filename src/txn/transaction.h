@@ -48,11 +48,10 @@ enum class ParentState : std::uint8_t {
 enum class SpeculationMode : std::uint8_t {
   /// An attempt with a predicted branch neither waits nor preempts.
   kYielding,
-  /// It has yielded or failed, so the next attempt reads the rows of its conditions.
-  kSuspended,
-  /// Those reads have confirmed the predictions, but their rows change too often for a validation.
+  /// It has yielded or failed, so the next attempt reads the rows of its conditions, without locks.
+  kConfirming,
+  /// The predictions are as new as an exact attempt's reads, so its attempts count as exact ones.
   kConfirmed,
-  kDisabled,
 };
 
 struct ValidatingShard {
@@ -187,7 +186,8 @@ struct Attempt {
   /// Its `id` is the slot while the Decider has the attempt, and otherwise the reader's, if any.
   state::AttemptHeader header;
   bool has_started = false;
-  /// Its reads or writes follow from program::Effects::has_predicted_branch.
+  /// Its reads or writes follow from program::Effects::has_predicted_branch, which no read has
+  /// confirmed.
   bool has_predicted_branch = false;
   /// The largest read timestamp so far, and in validation the commit timestamp.
   Timestamp timestamp{};
@@ -321,8 +321,9 @@ struct Transaction {
   [[nodiscard]] bool is_guessed_child() const {
     return is_predicted || (has_speculative_parent && parent_state == ParentState::kUndecided);
   }
-  [[nodiscard]] bool has_unconfirmed_branch() const {
-    return attempt.has_predicted_branch && speculation == SpeculationMode::kYielding;
+  void record_predicted_branch(bool has_predicted_branch) {
+    attempt.has_predicted_branch |=
+        has_predicted_branch && speculation == SpeculationMode::kYielding;
   }
   /// Overload is shed at such a transaction, where one refusal saves the most work.
   [[nodiscard]] bool is_new_root() const { return info.depth == 0 && timeline.attempt_count == 0; }

@@ -191,6 +191,29 @@ TEST_F(UntakenEffectTest, EarlyChildPreemptsNothing) {
   expect_commit_beside_block();
 }
 
+// The prediction is right. Each call yields to the block, and only confirms its branch.
+TEST_F(UntakenEffectTest, YieldingWritersOfABusyRowTakeNoLock) {
+  define(R"(CREATE PROCEDURE count_trip() LANGUAGE plpgsql AS $$ DECLARE v bigint; BEGIN
+    SELECT load_kw INTO v FROM feeder WHERE site = 1 AND id = 0;
+    IF v >= 50 THEN CALL shed(1, 0, -1); CALL shed(2, 0, -1); END IF;
+  END $$)");
+  const Submission block = begin_transaction(2, {5s, 15});
+  run_statement(block, "SELECT load_kw FROM feeder WHERE site = 2 AND id = 0");
+  std::vector<Submission> calls;
+  for (int index = 0; index < 200; ++index) {
+    calls.push_back(submit_call(0, "count_trip", {}, {500ms, 8}));
+    run_for(1ms);
+    if (index == 40) {
+      EXPECT_THAT(commit_transaction(block), is_committed());
+    }
+  }
+  for (const Submission& call : calls) {
+    ASSERT_THAT(wait_for_answer(call), is_committed());
+  }
+  EXPECT_GT(get_counter("exact_fallbacks"), 0);
+  EXPECT_EQ(get_load(2, 0), kInitialLoad + 200);
+}
+
 TEST_F(UntakenEffectTest, TimestampLockPreemptsNothing) {
   define_trip("PERFORM mw FROM flow WHERE site = 2 AND line = 0", "CALL shed(0, 1, 1)");
   for (int index = 0; index < 300; ++index) {
