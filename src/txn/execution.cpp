@@ -6,6 +6,7 @@
 #include "program/retry_shape.h"
 #include "program/write_template.h"
 #include "site/client_timestamp.h"
+#include "txn/child_hold_off.h"
 #include "txn/conflict_errors.h"
 #include "txn/coordinator.h"
 #include "txn/probe.h"
@@ -205,7 +206,7 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
     execution.use_intents = execution.use_intents && !options.is_shadow;
     execution.requested_site = options.requested_site;
     // A root that skips its writes passes the hold-off to its children.
-    if (options.hold_off && !transaction.skips_writes()) {
+    if (has_active_hold_off(options) && !transaction.skips_writes()) {
       execution.firing_options = std::make_shared<program::FiringOptions>(std::move(options));
     }
   }

@@ -5,6 +5,7 @@
 #include "program/code.h"
 #include "program/rule_set.h"
 #include "state/firing_id.h"
+#include "txn/child_hold_off.h"
 #include "txn/child_home.h"
 #include "txn/child_keys.h"
 
@@ -40,7 +41,7 @@ FiringOrigin make_step_origin(FiringOrigin origin, program::Trigger& trigger) {
   program::FiringOptions options = trigger.is_shadow ? program::FiringOptions{.is_shadow = true}
                                                      : origin.lineage.decode_options();
   if (options.hold_off) {
-    options.hold_off->ends_at += delay;
+    delay_hold_off(*options.hold_off, delay);
   }
   options.step = {origin.step_rule};
   const auto add_signature = [&](const program::Invocation& invocation) {
@@ -120,6 +121,7 @@ ShardId FiringFactory::select_home(const FiringOrigin& origin, ShardId requested
       0) {
     return requested_shard;
   }
+  requested_shard = avoid_overloaded_shard(context_, requested_shard, criticality);
   if (requested_shard == context_.get_shard() || !context_.router.is_reachable(requested_shard) ||
       criticality < context_.router.get_link_level(requested_shard)) {
     return context_.get_shard();
@@ -229,6 +231,9 @@ FiringOrigin FiringFactory::make_child_origin(const Transaction& parent, WallTim
   const std::int32_t budget = parent.lineage.descendant_budget - child_count;
   origin.lineage.data_deadline = data_deadline;
   origin.lineage.descendant_budget = budget < 0 ? -1 : budget / child_count;
+  if (effects.owns_hold_off && context_.state.version.active >= kClusterVersion8) [[unlikely]] {
+    pass_started_hold_off(parent.lineage, origin.lineage);
+  }
   return origin;
 }
 
