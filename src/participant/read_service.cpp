@@ -1,5 +1,6 @@
 #include "participant/read_service.h"
 
+#include "participant/hold_off_validation.h"
 #include "participant/speculated_cells.h"
 #include "site/client_timestamp.h"
 
@@ -678,6 +679,10 @@ void ReadService::serve_validation(const std::shared_ptr<PendingValidation>& pen
   bool is_valid = true;
   while (index < request.reads.size() && is_valid && read.cost < read.max_cost) {
     const site::ValidatedRead& validated = request.reads[index];
+    if (has_only_equal_hold_offs(read, validated, header.id)) [[unlikely]] {
+      ++index;
+      continue;
+    }
     const std::size_t first_row_count =
         read.continuation ? read.continuation->first_row_count : read.row_count;
     read.sample_filter = validated.sample_filter;
