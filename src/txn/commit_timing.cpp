@@ -1,7 +1,6 @@
 #include "txn/commit_timing.h"
 
 #include "protocol/client_messages.h"
-#include "txn/child_home.h"
 
 namespace firmdb::txn {
 
@@ -86,36 +85,6 @@ Duration add_queueing_delay(const DeciderDelays& deciders, Duration base_lead, b
              ? std::max(base_lead, deciders.present_decide_time + deciders.present_log_time +
                                        protocol::kAnswerMargin - kAnswerGrace)
              : base_lead + deciders.present_decide_time - deciders.decide_time;
-}
-
-std::optional<ShardId> find_handoff_shard(const site::LeaderPort& port,
-                                          const program::Trigger& trigger,
-                                          const program::WriteSet& writes) {
-  const ShardId home =
-      trigger.is_shadow
-          ? port.get_shard()
-          : select_child_shard(port.node, trigger.site.value_or(port.get_site()), writes.parts);
-  // A participant expects the child, and refuses it on time without a handoff.
-  const bool needs_handoff =
-      home != port.get_shard() &&
-      std::ranges::count(writes.parts, home, &program::WriteSet::Part::shard) == 0;
-  return needs_handoff ? std::optional(home) : std::nullopt;
-}
-
-Duration estimate_child_lead(const site::LeaderPort& port,
-                             const std::vector<program::Trigger>& triggers,
-                             const program::WriteSet& writes, Duration decide_time) {
-  Duration child_time{};
-  const Duration log_time = triggers.empty() ? Duration() : port.log.get_base_latency();
-  for (const program::Trigger& trigger : triggers) {
-    const std::optional<ShardId> home = find_handoff_shard(port, trigger, writes);
-    // The outcome, a handoff and a contingency each take one log write, and one more is a margin.
-    const int write_count = 2 + (home ? 1 : 0) + (trigger.contingency ? 1 : 0);
-    const Duration handoff_time =
-        home ? port.router.get_min_round_trip(*home) + site::kFailoverGrace : Duration();
-    child_time = std::max(child_time, handoff_time + (write_count * log_time));
-  }
-  return decide_time + child_time - kAnswerGrace + port.node.options.max_clock_error;
 }
 
 Duration estimate_failover_lead(const CommitTiming& timing, const ShardDelays& delays,

@@ -65,17 +65,6 @@ void waive_reserve_under_stalls(bool is_top_class, CommitTiming& timing, ShardDe
 /// Extends `base_lead`, a control lead at base delays, for the present delay of a decision.
 Duration add_queueing_delay(const DeciderDelays& deciders, Duration base_lead, bool is_top_class);
 
-/// The child's home, if it learns of the child only from the handoff after its parent's commit.
-std::optional<ShardId> find_handoff_shard(const site::LeaderPort& port,
-                                          const program::Trigger& trigger,
-                                          const program::WriteSet& writes);
-
-/// The control lead with which every child in `triggers` has a recorded outcome within kAnswerGrace
-/// after its parent's deadline. `decide_time` is CommitTiming::decide_time.
-Duration estimate_child_lead(const site::LeaderPort& port,
-                             const std::vector<program::Trigger>& triggers,
-                             const program::WriteSet& writes, Duration decide_time);
-
 /// The control lead with which the answer and the lock release come within kAnswerGrace after the
 /// transaction's deadline, although one of the leaders of `delays` fails. A client stops waiting
 /// for its answer protocol::kAnswerMargin sooner.

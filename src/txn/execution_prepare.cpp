@@ -1,8 +1,7 @@
 // Plans the commit of an executed attempt, and hands one that writes to the Decider.
 #include "program/readings.h"
 #include "program/rule_shadow.h"
-#include "txn/child_home.h"
-#include "txn/commit_timing.h"
+#include "txn/child_timing.h"
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
 #include "txn/outcome_limits.h"
@@ -41,9 +40,11 @@ struct ControlLeads {
 
 ControlLeads estimate_control_leads(const site::LeaderContext& context,
                                     const std::vector<program::Trigger>& triggers,
-                                    const program::WriteSet& writes, const CommitTiming& timing,
-                                    const ShardDelays& delays, bool is_from_client) {
-  const Duration child_lead = estimate_child_lead(context, triggers, writes, timing.decide_time);
+                                    const program::WriteSet& writes, const ParentTimes& parent,
+                                    const CommitTiming& timing, const ShardDelays& delays,
+                                    bool is_from_client) {
+  const Duration child_lead =
+      estimate_child_lead(context, triggers, writes, parent, timing.decide_time);
   ControlLeads leads{std::max(timing.control_lead, child_lead),
                      estimate_failover_lead(timing, delays, is_from_client)};
   // Any other child that is too late for a failover is refused in the entry that creates it.
@@ -56,30 +57,6 @@ ControlLeads estimate_control_leads(const site::LeaderContext& context,
                                        (delays.spans_sites() ? Duration() : site::kFailoverGrace));
   }
   return leads;
-}
-
-/// How long a rule's check needs its readings to stay fresh, so that its children can commit.
-/// Returns 0 if a newer sample could not give them that time, or a contingency covers the failure.
-Duration estimate_child_freshness(const site::NodeContext& node, const Transaction& check,
-                                  const program::Effects& effects) {
-  const std::vector<program::Trigger>& triggers = effects.triggers;
-  if (!check.ticket.is_rule_root || triggers.empty() ||
-      std::ranges::any_of(triggers,
-                          [](const auto& trigger) { return trigger.contingency.has_value(); })) {
-    return {};
-  }
-  const auto statistics = node.rule_statistics.find(check.lineage.root_rule);
-  if (statistics == node.rule_statistics.end()) {
-    return {};
-  }
-  // The margin is for more distant participants. A larger one makes a check of many readings wait
-  // for one after the other.
-  Duration time = statistics->second.child_time.get_minimum(node.now.monotonic) * 5 / 4;
-  // A new sample must be able to satisfy the check.
-  for (const program::UsedReading& reading : effects.readings) {
-    time = std::min(time, (reading.expires_at - reading.sampled_at) / 2);
-  }
-  return node.now.wall + time < check.info.deadline ? time : Duration();
 }
 
 /// Returns the shard that has all speculative guards of `writes`, if there is one. It checks them
@@ -318,12 +295,9 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
     relayed_round_trip = std::max(relayed_round_trip, participant.relayed_round_trip);
     delays.merge(participant.shards);
   }
-  for (const program::Trigger& trigger : effects.triggers) {
-    if (trigger.site && !trigger.is_shadow) {
-      const ShardId home = select_child_shard(context_.node, *trigger.site, writes_.parts);
-      delays.merge(cache.get_participant_delays(home).shards);
-    }
-  }
+  const ParentTimes parent{info.event_time, info.deadline,
+                           std::min(data_deadline, transaction.lineage.data_deadline)};
+  add_child_delays(context_, cache, effects.triggers, writes_, parent, delays);
   if (transaction.is_declared_read_only()) {
     delays.ignore_failovers();
   }
@@ -336,8 +310,8 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
 
   const bool is_top_class = context_.node.policy.is_top(attempt.header.criticality);
   waive_reserve_under_stalls(is_top_class, timing, delays);
-  ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, timing, delays,
-                                              info.id.is_from_client());
+  ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, parent, timing,
+                                              delays, info.id.is_from_client());
   leads.attempt_lead = add_queueing_delay(deciders, leads.attempt_lead, is_top_class);
   leads.failover_lead = add_queueing_delay(deciders, leads.failover_lead, is_top_class);
   WallTime control_point =
@@ -361,12 +335,15 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   if (is_infeasible || !writes_.parts.empty()) {
     context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);
   }
+  // The next check must wait for a sample that leaves such a child its time.
+  if (!is_infeasible || info.deadline_source == DeadlineSource::kData) {
+    record_child_timing(context_, transaction, needed_time, vote_time, control_point);
+  }
   if (is_infeasible) {
     coordinator_.refuse_transaction(
         transaction, {Reason::kDeadlineMissed, site::describe_min_deadline(min_deadline)});
     return false;
   }
-  record_child_timing(context_, transaction, needed_time, vote_time, control_point);
   if (!check_freshness(transaction, effects, needed_time, data_deadline)) {
     return false;
   }
@@ -393,8 +370,8 @@ bool Execution::check_freshness(Transaction& transaction, const program::Effects
       margin = 2 * (margin + excess);
     }
     transaction.freshness_margin = needed_time;
-  } else if (const Duration child_time =
-                 estimate_child_freshness(context_.node, transaction, effects);
+  } else if (const Duration child_time = estimate_child_freshness(
+                 context_, decider_.get_delays(), transaction, effects, writes_, data_deadline);
              transaction.child_freshness_margin == Duration() &&
              child_time > transaction.freshness_margin && get_time() + child_time > data_deadline) {
     transaction.child_freshness_margin = child_time - transaction.freshness_margin;
