@@ -455,16 +455,28 @@ void SiteRouter::select_witnesses() {
   // A witness is announced to the neighbors, which contact it. If any contact could become one,
   // sites with similar round trips would form a full mesh. Homes prefer different shards of a site.
   const std::vector<ShardId>& neighbors = node_.get_own_topology().neighbors;
+  const auto get_health = [&](ShardId shard) {
+    return std::tuple(!peers_[shard].is_reachable, std::ranges::count(neighbors, shard) == 0,
+                      !has_heard_recently(shard));
+  };
   const auto get_rank = [&](ShardId shard) {
+    return std::tuple(get_health(shard), get_min_round_trip(shard), shard);
+  };
+  const auto get_rank_in_site = [&](ShardId shard) {
     const int preferred_index =
         (node_.id.site + node_.id.shard_index) % node_.topology.get_shard_count(get_site(shard));
-    return std::tuple(!peers_[shard].is_reachable, std::ranges::count(neighbors, shard) == 0,
-                      !has_heard_recently(shard), get_shard_index(shard) != preferred_index,
+    return std::tuple(get_health(shard), get_shard_index(shard) != preferred_index,
                       get_min_round_trip(shard), shard);
   };
   // The three deciders are at three sites, so that any one site can be lost.
   std::vector<ShardId> candidates = contacts_;
   std::erase_if(candidates, [&](ShardId shard) { return node_.topology[shard].is_control; });
+  // Invariant: the preference selects among the shards of one site, and never a farther site.
+  std::ranges::sort(candidates, [&](ShardId left, ShardId right) {
+    return is_same_site(left, right) ? get_rank_in_site(left) < get_rank_in_site(right)
+                                     : get_site(left) < get_site(right);
+  });
+  candidates.erase(std::ranges::unique(candidates, is_same_site).begin(), candidates.end());
   for (ShardId decider = node_.id.get_shard(); witnesses_.size() < 2;) {
     std::erase_if(candidates, [&](ShardId shard) { return is_same_site(shard, decider); });
     if (candidates.empty()) {
