@@ -55,7 +55,9 @@ class Core final : public ClientCore {
         options.start_time ? std::chrono::time_point_cast<Duration>(*options.start_time) : now;
     const MonotonicTime deadline = start + std::clamp(options.timeout, Duration{}, 2 * kMaxTimeout);
     const std::uint64_t nonce = next_nonce_.fetch_add(1, std::memory_order_relaxed);
-    const HomeShard& home = homes_.select_shard(options.home_shard ? *options.home_shard : nonce);
+    const HomeShard& home = options.home_shard
+                                ? homes_.select_shard(*options.home_shard)
+                                : homes_.select_safest_shard(nonce, options.criticality, now);
     const std::optional<WallTime> site_deadline = home.clock.get_steady_time(deadline);
     return {.id = TransactionId::make_for_client(home_, nonce, site_deadline.value_or(WallTime{}),
                                                  get_shard_index(home.id)),
@@ -521,6 +523,7 @@ class Core final : public ClientCore {
       context_.set_catalog_writer(info.catalog_writer);
       publisher_.refresh_routes();
       home->clock.set_step_offset(session.get_step_offset().value_or(Duration()));
+      homes_.record_leader_info(*home, term, !info.hello_sent_at);
       if (info.hello_sent_at) {
         home->clock.add_sample(*info.hello_sent_at, info.steady_time, context_.get_time());
       } else if (!session.is_active()) {

@@ -319,9 +319,14 @@ void TransactionTable::handle_answer(protocol::Term term, protocol::Answer& answ
   if (found == entries_.end() || term < found->second.sent_term) {
     return;
   }
-  if (answer.decision.status == Status::kCommitted) {
+  const TransactionTicket& ticket = found->second.ticket;
+  if (answer.decision.status == Status::kCommitted && ticket.is_read_only) {
+    // A shard that cannot follow this timestamp misses no write of the client.
+    context_.observe_timestamp(answer.decision.timestamp);
+  } else if (answer.decision.status == Status::kCommitted) {
     context_.observe_home_timestamp(answer.decision.timestamp);
   }
+  refusals_.record_decision(answer.decision, ticket.criticality, context_.get_time());
   if (answer.decision.error.reason == Reason::kOverload &&
       answer.decision.timeline.attempt_count == 0 && found->second.window != nullptr) {
     found->second.window->limit.reduce_limit(1, context_.get_time());
@@ -431,6 +436,7 @@ void TransactionTable::finish_locally(TransactionId id, Status status, Error err
 
 void TransactionTable::finish_locally(TransactionResult result) {
   auto node = entries_.extract(result.id);
+  refusals_.record_decision(result.decision, node.mapped().ticket.criticality, context_.get_time());
   leave_window(node.mapped());
   context_.release_operation();
   context_.defer_callback(std::move(node.mapped().statement_callback), result.decision.error);

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/context.h"
+#include "client/refusal_history.h"
 #include "client/request_limit.h"
 #include "client/statement_log.h"
 #include "client/timer_heap.h"
@@ -27,6 +28,8 @@ class TransactionTable {
   /// `mode` is kCommit or kRollback.
   void end_transaction(TransactionId id, protocol::ExecuteMode mode);
   [[nodiscard]] bool is_open(TransactionId id) const { return entries_.contains(id); }
+  /// Thread-safe.
+  [[nodiscard]] const RefusalHistory& get_refusals() const { return refusals_; }
 
   void handle_answer(protocol::Term term, protocol::Answer& answer);
   void handle_statement_reply(protocol::Term term, protocol::StatementReply& reply);
@@ -98,6 +101,7 @@ class TransactionTable {
 
   Context& context_;
   ShardSession& session_;
+  RefusalHistory refusals_;
   Map entries_;
   TimerHeap<Map> timers_{entries_};
   /// By criticality and a short hash of the procedure's name.

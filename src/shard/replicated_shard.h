@@ -7,6 +7,7 @@
 #include "shard/leader.h"
 #include "shard/link_checker.h"
 #include "shard/shard.h"
+#include "shard/sibling_monitor.h"
 #include "shard/stored_data.h"
 #include "shard/version_tracker.h"
 #include "site/failover_buffer.h"
@@ -191,6 +192,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   RecordExtension extension_;
   site::SiteRouter router_{node_};
   LinkChecker link_checker_{node_, router_};
+  SiblingMonitor sibling_monitor_;
   site::FailoverBuffer failover_buffer_;
   PredecessorCheck predecessor_check_;
   ProgramCache programs_;

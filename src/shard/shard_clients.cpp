@@ -126,6 +126,10 @@ void ReplicatedShard::announce_term() {
 }
 
 MonotonicTime ReplicatedShard::continue_announcement() {
+  // A repeated announcement makes idle clients prefer this shard until they hear the others.
+  if (leader_ && sibling_monitor_.detect_outage(node_, router_)) [[unlikely]] {
+    clients_.start_announcement(SIZE_MAX);
+  }
   return clients_.continue_announcement(
       node_.now.monotonic, [this](PeerId peer, const Login& login) {
         make_link().send_reply(peer, make_leader_info(login.rank), kControlPriority);
