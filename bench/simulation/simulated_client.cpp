@@ -79,6 +79,10 @@ class SimulatedClient final : public Client {
                           ErrorCallback callback) override {
     run_request(&ClientCore::update_cursor, callback, site, cursor, sequence);
   }
+  void acknowledge_position(SiteId site, std::string cursor, StreamPosition position,
+                            Callback<std::optional<Error>> callback) override {
+    run_request(&ClientCore::acknowledge_position, callback, site, cursor, position);
+  }
   void drop_cursor(SiteId site, std::string cursor, ErrorCallback callback) override {
     run_request(&ClientCore::update_cursor, callback, site, cursor, std::nullopt);
   }

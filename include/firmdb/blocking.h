@@ -52,6 +52,8 @@ class BlockingClient {
   Result<ScanPage> scan_table(ScanRequest request) const;
   std::optional<Error> acknowledge_cursor(SiteId site, std::string cursor,
                                           std::uint64_t sequence) const;
+  std::optional<Error> acknowledge_position(SiteId site, std::string cursor,
+                                            StreamPosition position) const;
   std::optional<Error> drop_cursor(SiteId site, std::string cursor) const;
   Result<NodeStatus> get_node_status(SiteId site, std::uint8_t replica) const;
   std::optional<Error> transfer_leadership(SiteId site,

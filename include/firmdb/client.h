@@ -117,6 +117,10 @@ class Client {
   /// Reason::kInProgress, this and drop_cursor() may still take effect.
   virtual void acknowledge_cursor(SiteId site, std::string cursor, std::uint64_t sequence,
                                   Callback<std::optional<Error>> callback) = 0;
+  /// The same for a record's StreamHandler::on_position(). At a site with several shards, only this
+  /// identifies the record in another subscription. This client must have followed the cursor.
+  virtual void acknowledge_position(SiteId site, std::string cursor, StreamPosition position,
+                                    Callback<std::optional<Error>> callback) = 0;
   /// For the cursor's role or an administrator. Also succeeds if there is no such cursor.
   virtual void drop_cursor(SiteId site, std::string cursor,
                            Callback<std::optional<Error>> callback) = 0;

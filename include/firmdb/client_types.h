@@ -200,8 +200,8 @@ struct NodeStatus {
     std::uint8_t active = 0;
   };
 
-  /// "leader", "follower", "candidate", "lagging", "recovering", "learner", "nonmember" or
-  /// "rolled_back".
+  /// "leader", "follower", "candidate", "lagging", "recovering", "learner", "nonmember",
+  /// "rolled_back" or "awaiting_recovery".
   std::string role;
   std::uint32_t term = 0;
   std::uint64_t applied_index = 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -169,6 +170,14 @@ struct Outcome {
   Decision decision;
 };
 
+/// The definition by which a Change's row must be read.
+struct ChangedTable {
+  /// A table that is dropped and created again has another id.
+  std::uint32_t id = 0;
+  std::vector<ResultColumn> columns;
+  bool has_shard_column = false;
+};
+
 /// One committed write to a durable row. Changes of one row arrive in serial order.
 struct Change {
   TransactionId transaction;
@@ -178,6 +187,10 @@ struct Change {
   bool is_delete = false;
   /// The row after the write; for a delete, the row before it.
   Row row;
+  /// Null, with an empty `table`, if the table has been dropped.
+  std::shared_ptr<const ChangedTable> definition{};
+  /// The transaction's; 0 until the cluster has version 8.
+  Criticality criticality = 0;
 };
 
 /// These return snake_case names, such as "outcome_unknown" and "stale_reading".

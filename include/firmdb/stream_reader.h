@@ -13,10 +13,14 @@ template <typename Record>
 struct StreamRecord {
   std::uint64_t sequence = 0;
   Record record;
+  /// For Client::acknowledge_position(). Empty at a site with one shard.
+  StreamPosition position{};
 };
 struct StreamGap {
   std::uint64_t first_sequence = 0;
   std::uint64_t missed_count = 0;
+  /// As in StreamRecord.
+  StreamPosition position{};
 };
 struct StreamLive {
   std::uint64_t next_sequence = 0;
@@ -66,6 +70,10 @@ class StreamReader {
     StreamPosition position;
     bool is_suspended = false;
 
+    [[nodiscard]] StreamPosition copy_position() const {
+      return position.size() > 1 ? position : StreamPosition();
+    }
+
     void push_event(Event&& event) {
       const std::lock_guard lock(mutex);
       if (is_suspended) {
@@ -99,10 +107,11 @@ class StreamReader {
     queue->client = &client_;
     StreamHandler<Record> handler{
         [queue](std::uint64_t sequence, Record&& record) {
-          queue->push_event(StreamRecord<Record>{sequence, std::move(record)});
+          queue->push_event(
+              StreamRecord<Record>{sequence, std::move(record), queue->copy_position()});
         },
         [queue](std::uint64_t first, std::uint64_t count) {
-          queue->push_event(StreamGap{first, count});
+          queue->push_event(StreamGap{first, count, queue->copy_position()});
         },
         [queue](std::uint64_t next) { queue->push_event(StreamLive{next}); },
         [queue] { queue->push_event(StreamSilence{}); },

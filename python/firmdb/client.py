@@ -1,6 +1,5 @@
 """The connection to a cluster."""
 
-import functools
 import os
 import warnings
 import weakref
@@ -191,14 +190,24 @@ class Client:
         self._native = None
         self._flush_at_close()
 
-    def _bind_cursor(self, site: int | None, cursor: str | None) -> Callable[[int], None] | None:
-        """Return a function that acknowledges a sequence number of `cursor`."""
+    def _bind_cursor(
+        self, site: int | None, cursor: str | None
+    ) -> Callable[[int, list[int] | None], None] | None:
+        """Return a function that acknowledges a record of `cursor`, by its position if any."""
         if cursor is None:
             return None
         if not cursor:
             raise InvalidRequestError("cursor must not be empty", "invalid_request")
         cursor_site = self._home_site if site is None else site
-        return functools.partial(self._get_native().acknowledge_cursor, cursor_site, cursor)
+        native, name = self._get_native(), cursor
+
+        def acknowledge_record(sequence: int, position: list[int] | None) -> None:
+            if position is None:
+                native.acknowledge_cursor(cursor_site, name, sequence)
+            else:
+                native.acknowledge_position(cursor_site, name, position)
+
+        return acknowledge_record
 
     def _get_native(self) -> _native.Client:
         if self._native is None:

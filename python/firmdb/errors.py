@@ -78,6 +78,7 @@ class StreamGapError(Error):
         super().__init__(f"missed {missed_count} records from sequence {first_sequence}")
         self.first_sequence = first_sequence
         self.missed_count = missed_count
+        self._position: list[int] | None = None
 
 
 class StreamSilenceError(Error):

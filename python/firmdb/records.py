@@ -83,6 +83,7 @@ class Outcome:
     readings: list[Reading]
     skipped_sites: tuple[int, ...] = ()
     result: Result | None = None
+    _position: list[int] | None = field(default=None, repr=False, compare=False)
 
 
 @dataclass(slots=True)
@@ -96,3 +97,4 @@ class Change:
     table: str
     is_delete: bool
     row: Row
+    _position: list[int] | None = field(default=None, repr=False, compare=False)

@@ -24,7 +24,7 @@ class Stream(Generic[Record]):
     def __init__(
         self,
         peek_event: Callable[[int, float], Record | Error | int | None],
-        acknowledge: Callable[[int], None] | None,
+        acknowledge: Callable[[int, list[int] | None], None] | None,
         start_timeout: float,
         raise_on_silence: bool,
     ) -> None:
@@ -61,12 +61,13 @@ class Stream(Generic[Record]):
         """Move the stream's cursor past a record or a gap, and wait until that is replicated."""
         if self._acknowledge is None:
             raise InvalidRequestError("the stream is closed or has no cursor", "invalid_request")
+        position = processed._position
         if isinstance(processed, StreamGapError):
-            self._acknowledge(processed.first_sequence + processed.missed_count - 1)
+            self._acknowledge(processed.first_sequence + processed.missed_count - 1, position)
         elif processed.sequence is None:
             raise InvalidRequestError("the record is not from a stream", "invalid_request")
         else:
-            self._acknowledge(processed.sequence)
+            self._acknowledge(processed.sequence, position)
 
     def close(self) -> None:
         """End the subscription, and the iteration in any thread."""

@@ -212,6 +212,13 @@ void acknowledge_cursor(const ClientPointer& client, std::int64_t site, std::str
       std::move(cursor), narrow_argument<std::uint64_t>("sequence", sequence, INT64_MAX)));
 }
 
+void acknowledge_position(const ClientPointer& client, std::int64_t site, std::string cursor,
+                          const std::vector<std::uint64_t>& position) {
+  check_success(invoke_without_gil(
+      &BlockingClient::acknowledge_position, BlockingClient(use_client(client)), to_site_id(site),
+      std::move(cursor), StreamPosition(position.begin(), position.end())));
+}
+
 void drop_cursor(const ClientPointer& client, std::int64_t site, std::string cursor) {
   check_success(invoke_without_gil(&BlockingClient::drop_cursor, BlockingClient(use_client(client)),
                                    to_site_id(site), std::move(cursor)));
@@ -241,6 +248,7 @@ void bind_client(py::module_& module) {
       .def("execute_sql", run_transaction<&BlockingClient::execute_sql>)
       .def("apply_definitions", apply_definitions)
       .def("acknowledge_cursor", acknowledge_cursor)
+      .def("acknowledge_position", acknowledge_position)
       .def("drop_cursor", drop_cursor)
       .def("get_outcome", get_outcome);
 }
@@ -309,6 +317,14 @@ class EventPeeker {
   std::uint64_t read_count_ = 0;
 };
 
+/// Lets Stream.acknowledge() identify a record or a gap at a site with several shards.
+py::object attach_position(py::object event, const StreamPosition& position) {
+  if (!position.empty()) {
+    event.attr("_position") = std::vector(position.begin(), position.end());
+  }
+  return event;
+}
+
 template <typename Record>
 py::object peek_stream_event(Synchronized<EventPeeker<Record>>& self, std::uint64_t index,
                              double timeout) {
@@ -318,13 +334,15 @@ py::object peek_stream_event(Synchronized<EventPeeker<Record>>& self, std::uint6
     return py::none();
   }
   if (const auto* item = std::get_if<StreamRecord<Record>>(event.get())) {
-    return to_python(item->record, item->sequence);
+    return attach_position(to_python(item->record, item->sequence), item->position);
   }
   if (const auto* live = std::get_if<StreamLive>(event.get())) {
     return py::int_(live->next_sequence);
   }
   if (const auto* gap = std::get_if<StreamGap>(event.get())) {
-    return get_error_attribute("StreamGapError")(gap->first_sequence, gap->missed_count);
+    return attach_position(
+        get_error_attribute("StreamGapError")(gap->first_sequence, gap->missed_count),
+        gap->position);
   }
   if (const auto* error = std::get_if<Error>(event.get())) {
     return create_exception(SqlError(*error));

@@ -5,6 +5,16 @@
 namespace firmdb::sim {
 namespace {
 
+Bytes encode_record(const Outcome& outcome) { return encode_bytes(outcome); }
+
+/// Omits the definition, which is that of the receiver's catalog version.
+Bytes encode_record(const Change& change) {
+  return encode_bytes(protocol::ChangeRecord{0, change.transaction, change.timestamp,
+                                             change.deadline, change.is_delete,
+                                             encode_bytes(change.row)}) +
+         encode_bytes(change.criticality) + change.table;
+}
+
 template <typename Record>
 void compare_streams(Findings& findings, const StreamHistory<Record>& reference,
                      const StreamHistory<Record>& stream) {
@@ -19,7 +29,7 @@ void compare_streams(Findings& findings, const StreamHistory<Record>& reference,
   }
   for (const Entry& entry : stream.entries) {
     if (const auto other = records.find(entry.source); other != records.end()) {
-      findings.expect(encode_bytes(*other->second) == encode_bytes(entry.record),
+      findings.expect(encode_record(*other->second) == encode_record(entry.record),
                       "stream.agreement", "record {} is both {} and {}", entry.source,
                       *other->second, entry.record);
     }
@@ -56,7 +66,7 @@ void check_cursor(const Audit& audit, const std::vector<CursorHistory<Record>>& 
     const auto received = cursor.records.find(sequence);
     const bool is_followed = audit.history.actuator->is_followed(entry.record);
     if (received != cursor.records.end()) {
-      findings.expect(is_followed && encode_bytes(received->second) == encode_bytes(entry.record),
+      findings.expect(is_followed && encode_record(received->second) == encode_record(entry.record),
                       "cursor.agreement", "a cursor delivered {} as record {}, which is {}",
                       received->second, entry.source, entry.record);
     } else if (is_followed && sequence >= cursor.start_sequence && sequence < cursor.end_sequence) {

@@ -58,7 +58,7 @@ std::string format_value(const T& value) {
   } else if constexpr (codec_detail::Sequence<T> || kIsInstance<T, std::set>) {
     std::for_each(value.begin(), value.end(), append);
     return fmt::format("[{}]", fmt::join(parts, " "));
-  } else if constexpr (kIsInstance<T, std::optional>) {
+  } else if constexpr (kIsInstance<T, std::optional> || kIsInstance<T, std::shared_ptr>) {
     return value ? sim::format_value(*value) : "-";
   } else if constexpr (kIsInstance<T, std::variant>) {
     std::visit(append, value);

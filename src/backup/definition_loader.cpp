@@ -122,7 +122,11 @@ void DefinitionLoader::load_schema(Kind kind) {
   std::vector<CatalogDefinition> definitions;
   std::ranges::copy_if(
       header_.catalog.definitions, std::back_inserter(definitions),
-      [&](const CatalogDefinition& definition) { return definition.kind == kind; });
+      [&](const CatalogDefinition& definition) {
+        // The backup may have been taken during another restore.
+        return definition.kind == kind &&
+               (kind != Kind::kRole || definition.name != protocol::kRestoreMarkerRole);
+      });
   load_definitions(std::move(definitions));
 }
 

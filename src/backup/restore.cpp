@@ -21,6 +21,10 @@ void verify_checksums(BackupReader reader) {
   }
 }
 
+void apply_script(Client& client, std::string script) {
+  session::get_or_throw(BlockingClient(client).apply_definitions(std::move(script)));
+}
+
 /// Returns the first shard that has had a definition.
 std::optional<ShardId> find_used_shard(Client& client) {
   for (SiteId site = 0; site < client.get_site_count(); ++site) {
@@ -164,9 +168,11 @@ BackupSummary restore_backup(Client& client, const std::filesystem::path& path) 
   BackupSummary summary{header.timestamp, header.catalog.definitions.size(), 0,
                         list_warnings(header)};
   definitions.mark_sites_restored();
+  apply_script(client, fmt::format("CREATE ROLE {}", protocol::kRestoreMarkerRole));
   definitions.load_tables();
   try {
     definitions.load_other_definitions(load_rows(client, definitions, reader, summary));
+    apply_script(client, fmt::format("DROP ROLE {}", protocol::kRestoreMarkerRole));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "{}; the restore is incomplete: repeat it on empty data directories", error.what()));

@@ -9,6 +9,7 @@
 #include "connect_c37118/connector.h"
 #include "connect_c37118/simulator.h"
 #include "connect_mqtt/connector.h"
+#include "connect_mqtt/procedure_check.h"
 #include "dashboard/http_server.h"
 #include "dashboard/prometheus.h"
 #include "server/control_signals.h"
@@ -59,19 +60,23 @@ class ConnectorHost {
   template <typename Mapping>
   std::optional<Mapping> load_mapping(Mapping (*parse_mapping)(std::string_view, const std::string&,
                                                                const connect::TableLookup&)) {
-    Mapping mapping = parse_mapping(mapping_text_, arguments_.mapping_file, make_lookup({}));
+    Mapping mapping = parse_mapping(mapping_text_, arguments_.mapping_file,
+                                    [this](const std::string& name) -> connect::TablePointer {
+                                      const session::CatalogPointer catalog =
+                                          catalog_.get_catalog({});
+                                      return {catalog, catalog->find_table(name)};
+                                    });
+    if constexpr (std::is_same_v<Mapping, mqtt::Mapping>) {
+      for (const std::string& warning :
+           mqtt::list_procedure_warnings(mapping, *catalog_.get_catalog({}))) {
+        metrics_.write_log("warning", warning);
+      }
+    }
     if (arguments_.is_check_only) {
       fmt::print("{}", format_mapping(mapping));
       return std::nullopt;
     }
     return mapping;
-  }
-
-  connect::TableLookup make_lookup(session::CatalogCache::Timeout timeout) {
-    return [this, timeout](const std::string& name) -> connect::TablePointer {
-      const session::CatalogPointer catalog = catalog_.get_catalog(timeout);
-      return {catalog, catalog->find_table(name)};
-    };
   }
 
   connect::ConnectorContext get_context() { return {*client_, *io_thread_, metrics_}; }
@@ -94,20 +99,10 @@ class ConnectorHost {
     announce_readiness(server ? fmt::format("; metrics are at {}metrics", server->get_url()) : "");
     while (server::wait_for_control_signal(kFailureCheckInterval) != server::ControlSignal::kStop) {
       check_failure();
-      refresh_catalog();
     }
   }
 
  private:
-  /// Keeps later lookups from waiting for the site after DDL.
-  void refresh_catalog() {
-    try {
-      catalog_.get_catalog(std::chrono::seconds(1));
-    } catch (const session::SqlError& error) {
-      metrics_.report_error("home site", "catalog", error.what());
-    }
-  }
-
   std::unique_ptr<Client> connect_client() {
     ClientOptions options = arguments_.client;
     options.io_thread = io_thread_;
@@ -132,15 +127,12 @@ void run_c37118_connector(const ConnectorArguments& arguments) {
 }
 
 void run_mqtt_connector(const ConnectorArguments& arguments) {
-  // A command waits at most this long for the catalog after DDL.
-  constexpr Duration kCatalogTimeout = std::chrono::milliseconds(5);
   prepare_process();
   ConnectorHost host(arguments);
   if (auto mapping = host.load_mapping(mqtt::parse_mapping)) {
     const Milliseconds standby_delay(arguments.is_standby ? arguments.standby_delay_ms : 0);
-    const auto connector =
-        mqtt::Connector::create(std::move(*mapping), std::chrono::round<Duration>(standby_delay),
-                                host.get_context(), host.make_lookup(kCatalogTimeout));
+    const auto connector = mqtt::Connector::create(
+        std::move(*mapping), std::chrono::round<Duration>(standby_delay), host.get_context());
     host.serve_metrics([&] { connector->check_failure(); });
   }
 }

@@ -94,6 +94,11 @@ void add_node_command(CLI::App& app) {
                 "so cannot report missing commits")
       ->needs(node);
   command
+      .add_flag("--new-cluster", arguments->settings.is_new_cluster,
+                "For the first start of a majority of the sites, while others still run with the "
+                "data of an earlier cluster")
+      ->needs(node);
+  command
       .add_flag("--added-at-upgrade", arguments->settings.is_added_at_upgrade,
                 "For the first start of a new site that was in the cluster file when the other "
                 "sites were upgraded from data format 2")

@@ -10,12 +10,16 @@
 
 namespace firmdb::cli {
 
-void report_event(const std::string& message) {
+bool report_event(const std::string& message) {
   const std::string line = ("firmdb: " + message).substr(0, PIPE_BUF - 1) + '\n';
-  if (pollfd output{STDERR_FILENO, POLLOUT};
-      ::poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
+  pollfd output{STDERR_FILENO, POLLOUT};
+  if (::poll(&output, 1, 0) != 1) {
+    return false;
+  }
+  if (output.revents == POLLOUT) {
     std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
   }
+  return true;
 }
 
 namespace {

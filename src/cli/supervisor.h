@@ -19,7 +19,8 @@ void supervise_nodes(launcher::NodeProcesses& processes, std::vector<NodeId> nod
                      const std::function<void()>& on_tick = {});
 
 /// Writes a line to standard error, or drops it if that is closed or would block.
-void report_event(const std::string& message);
+/// Returns false if stderr has no room for the line now.
+bool report_event(const std::string& message);
 
 /// Returns at SIGTERM or SIGINT.
 void wait_for_stop_signal();

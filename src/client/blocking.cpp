@@ -50,6 +50,12 @@ Result<NodeStatus> BlockingClient::get_node_status(SiteId site, std::uint8_t rep
   return call_and_wait<Result<NodeStatus>>(*client_, &Client::get_node_status, site, replica);
 }
 
+std::optional<Error> BlockingClient::acknowledge_position(SiteId site, std::string cursor,
+                                                          StreamPosition position) const {
+  return call_and_wait<std::optional<Error>>(*client_, &Client::acknowledge_position, site,
+                                             std::move(cursor), std::move(position));
+}
+
 std::optional<Error> BlockingClient::acknowledge_cursor(SiteId site, std::string cursor,
                                                         std::uint64_t sequence) const {
   return call_and_wait<std::optional<Error>>(*client_, &Client::acknowledge_cursor, site,

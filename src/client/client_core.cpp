@@ -311,6 +311,14 @@ class Core final : public ClientCore {
     }
   }
 
+  void acknowledge_position(SiteId site, std::string cursor, StreamPosition position,
+                            Callback<std::optional<Error>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    if (find_shard(site, 0, callback)) {
+      streams_.acknowledge_position(site, cursor, position, std::move(callback));
+    }
+  }
+
   void close(Instant now) override {
     context_.set_time(now.monotonic);
     publisher_.close();
@@ -504,6 +512,11 @@ class Core final : public ClientCore {
     if (info.is_history_lost) {
       return;
     }
+    const bool was_unreachable = session.is_unreachable();
+    const bool has_resumed = session.update_outage(term, info);
+    if (!was_unreachable && session.is_unreachable()) {
+      publisher_.handle_outage();
+    }
     // The client would otherwise miss the rows and stream records of the shards that it lacks.
     if (const ShardIndex count = context_.get_shard_count(get_site(shard));
         !info.error && info.shard_count != count) {
@@ -514,12 +527,14 @@ class Core final : public ClientCore {
     }
     layout_report_ = {info.layout, context_.get_time() + std::clamp(info.hello_interval, Duration(),
                                                                     protocol::kMaxHelloInterval)};
-    const bool can_send = session.handle_leader_info(route, term, info);
+    const bool can_send = session.handle_leader_info(route, term, info) || has_resumed;
     HomeShard* const home = homes_.find_shard(shard);
     if (home != nullptr && info.is_leader && !info.error && term == session.get_leader_term()) {
-      context_.observe_catalog_version(info.catalog_version);
-      context_.set_catalog_writer(info.catalog_writer);
-      publisher_.refresh_routes();
+      if (!session.get_outage()) {
+        context_.observe_catalog_version(info.catalog_version);
+        context_.set_catalog_writer(info.catalog_writer);
+        publisher_.refresh_routes();
+      }
       home->clock.set_step_offset(session.get_step_offset().value_or(Duration()));
       if (info.hello_sent_at) {
         home->clock.add_sample(*info.hello_sent_at, info.steady_time, context_.get_time());
@@ -559,6 +574,11 @@ class Core final : public ClientCore {
       return;
     }
     std::optional<Error> error = context_.use_home_session().get_rejection();
+    // The first transactions must not go to a shard that awaits its recovery beside a healthy one.
+    if (context_.use_home_session().get_outage() && !context_.has_site_outage(home_) &&
+        context_.get_time() < connect_expiry_) {
+      return;
+    }
     if (!error && !get_site_time(context_.get_time())) {
       if (context_.get_time() < connect_expiry_) {
         return;

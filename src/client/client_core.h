@@ -112,6 +112,8 @@ class ClientCore : public Actor {
   /// Acknowledges `sequence`; nullopt drops the cursor.
   virtual void update_cursor(SiteId site, std::string cursor, std::optional<std::uint64_t> sequence,
                              Callback<std::optional<Error>> callback, Instant now) = 0;
+  virtual void acknowledge_position(SiteId site, std::string cursor, StreamPosition position,
+                                    Callback<std::optional<Error>> callback, Instant now) = 0;
 
   /// Ends every unfinished operation as if it had timed out. Later operations are refused.
   virtual void close(Instant now) = 0;

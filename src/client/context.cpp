@@ -41,6 +41,12 @@ ShardId Context::select_shard(SiteId site) const {
   return make_shard_id(site, 0);
 }
 
+bool Context::has_site_outage(SiteId site) {
+  return std::ranges::all_of(options_.topology.list_site_shards(site), [&](ShardId shard) {
+    return use_session(shard).get_outage().has_value();
+  });
+}
+
 ShardSession* Context::find_session(PeerId peer) {
   if (!is_node(peer)) {
     return nullptr;

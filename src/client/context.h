@@ -32,6 +32,8 @@ class Context {
   /// its first one.
   [[nodiscard]] ShardId select_shard(SiteId site) const;
   ShardSession& use_home_session() { return use_session(select_shard(options_.home_site)); }
+  /// True if every shard of `site` has ShardSession::get_outage().
+  bool has_site_outage(SiteId site);
   /// Returns nullptr unless `peer` is a replica of a shard with a session.
   ShardSession* find_session(PeerId peer);
   void update_replicas(const Topology& topology);

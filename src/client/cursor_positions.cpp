@@ -1,5 +1,7 @@
 #include "client/cursor_positions.h"
 
+#include <numeric>
+
 namespace firmdb::client {
 namespace {
 
@@ -32,6 +34,11 @@ std::optional<StreamPosition> MergeOrder::find_position(std::uint64_t sequence) 
     remaining_count -= record_count;
   }
   return position;
+}
+
+std::uint64_t MergeOrder::compute_sequence(const StreamPosition& position) const {
+  return std::inner_product(position.begin(), position.end(), first_position_.begin(),
+                            first_sequence_, std::plus(), std::minus());
 }
 
 void MergeOrder::trim_runs(std::uint64_t sequence) {
@@ -81,10 +88,21 @@ std::optional<StreamPosition> CursorPositions::find_update(std::uint64_t next_se
                ? std::optional(StreamPosition(stored_position_.size()))
                : std::nullopt;
   }
+  return make_update(std::move(*update));
+}
+
+StreamPosition CursorPositions::make_update(StreamPosition position) const {
   std::ranges::transform(
-      *update, stored_position_, update->begin(),
+      position, stored_position_, position.begin(),
       [](std::uint64_t next, std::uint64_t stored) { return next > stored ? next : 0; });
-  return update;
+  return position;
+}
+
+std::optional<std::uint64_t> CursorPositions::find_sequence(const StreamPosition& position) const {
+  if (stored_position_.empty() || position.size() != stored_position_.size()) {
+    return std::nullopt;
+  }
+  return orders_.empty() ? stored_sequence_ : orders_.back()->compute_sequence(position);
 }
 
 void CursorPositions::confirm_update(std::uint64_t next_sequence, const StreamPosition& update) {

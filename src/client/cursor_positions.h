@@ -22,6 +22,8 @@ class MergeOrder {
   void append_run(ShardIndex index, std::uint64_t record_count);
   /// The position before the record `sequence`, or nullopt if that is outside this order.
   [[nodiscard]] std::optional<StreamPosition> find_position(std::uint64_t sequence) const;
+  /// The inverse, also for a `position` of another subscription.
+  [[nodiscard]] std::uint64_t compute_sequence(const StreamPosition& position) const;
   /// Forgets the records before `sequence`.
   void trim_runs(std::uint64_t sequence);
   [[nodiscard]] std::uint64_t get_end_sequence() const { return end_sequence_; }
@@ -48,6 +50,11 @@ class CursorPositions {
   /// The position to which an acknowledgement of the records before `next_sequence` moves the
   /// cursor, with 0 for each shard that is there already. nullopt if this client cannot tell.
   [[nodiscard]] std::optional<StreamPosition> find_update(std::uint64_t next_sequence) const;
+  /// Returns `position` with 0 for each shard that is there already.
+  [[nodiscard]] StreamPosition make_update(StreamPosition position) const;
+  /// The number of the record at `position`. nullopt if it has the wrong size, or if no
+  /// subscription has started.
+  [[nodiscard]] std::optional<std::uint64_t> find_sequence(const StreamPosition& position) const;
   /// The shards have stored `update`, the result of find_update(next_sequence).
   void confirm_update(std::uint64_t next_sequence, const StreamPosition& update);
 

@@ -47,6 +47,12 @@ void RequestTable::send_request(protocol::RequestId id, Entry& entry) {
     entry.sent_epoch = shard == previous ? entry.sent_epoch : 0;
   }
   ShardSession& session = context_.use_session(entry.options.shard);
+  if (entry.options.accepts_any_shard && session.get_outage() &&
+      context_.has_site_outage(get_site(entry.options.shard))) {
+    // Such a request only reads, and the shard ignores it.
+    entry.sent_epoch = 0;
+    entry.expiry = now;
+  }
   const SendOptions options{.priority = entry.options.priority,
                             .lifetime = std::min<Duration>(entry.expiry - now, kMaxTimeout),
                             .is_urgent = true};

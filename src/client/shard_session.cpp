@@ -109,13 +109,14 @@ MonotonicTime ShardSession::get_silence_deadline() const {
 }
 
 bool ShardSession::is_unreachable() const {
-  return !leader_ && (silent_time_ >= kMaxSilentTime + (2 * round_trip_) ||
-                      leaderless_time_ >= kMaxLeaderlessTime + (2 * round_trip_));
+  return outage_ || (!leader_ && (silent_time_ >= kMaxSilentTime + (2 * round_trip_) ||
+                                  leaderless_time_ >= kMaxLeaderlessTime + (2 * round_trip_)));
 }
 
 void ShardSession::reset_reachability() {
   silent_time_.reset();
   leaderless_time_ = {};
+  outage_.reset();
 }
 
 Duration ShardSession::get_hello_timeout() const {
@@ -131,6 +132,7 @@ bool ShardSession::detect_history_loss(protocol::Term term, const protocol::Lead
     history_lost_at_ = now;
     leader_term_ = highest_term_ = {};
     step_offset_.reset();
+    outage_.reset();
     forget_leader();
   }
   if (term > leader_term_ ||
@@ -138,6 +140,21 @@ bool ShardSession::detect_history_loss(protocol::Term term, const protocol::Lead
     history_ = info.history;
   }
   return info.is_history_lost;
+}
+
+bool ShardSession::update_outage(protocol::Term term, protocol::LeaderInfo& info) {
+  const bool is_current = !leader_ || term >= leader_term_;
+  if (info.error && info.error->reason == Reason::kSiteUnreachable) {
+    std::optional<Error> outage = std::exchange(info.error, std::nullopt);
+    if (is_current) {
+      outage_ = std::move(outage);
+    }
+  } else if (outage_ && info.is_leader && is_current) {
+    outage_.reset();
+    ++epoch_;
+    return true;
+  }
+  return false;
 }
 
 bool ShardSession::record_hello_result(ReplicaIndex replica, const protocol::LeaderInfo& info) {
@@ -370,9 +387,9 @@ void ShardSession::encode_request(ByteView request) {
 }
 
 Error ShardSession::make_unreachable_error() const {
-  return rejection_.value_or(
+  return rejection_.value_or(outage_.value_or(
       Error{Reason::kSiteUnreachable,
-            fmt::format("the request was not sent: no reply from its node at site {}", shard_)});
+            fmt::format("the request was not sent: no reply from its node at site {}", shard_)}));
 }
 
 }  // namespace firmdb::client

@@ -36,6 +36,9 @@ class ShardSession {
   /// log that this client has seen. The session then starts again without a term.
   bool detect_history_loss(protocol::Term term, const protocol::LeaderInfo& info,
                            MonotonicTime now);
+  /// Call it before handle_leader_info(). Moves the report of an outage out of `info`. Returns true
+  /// if an outage has ended, so that the requests must be sent again.
+  bool update_outage(protocol::Term term, protocol::LeaderInfo& info);
   /// Returns true if requests that could not be sent, or must be sent again, can be sent now.
   bool handle_leader_info(Route route, protocol::Term term, const protocol::LeaderInfo& info);
   void handle_disconnect(ReplicaIndex replica);
@@ -66,7 +69,10 @@ class ShardSession {
   [[nodiscard]] bool should_withhold_copies(MonotonicTime now) const;
   /// Whether the next Hello is at most protocol::kMinHelloInterval away.
   [[nodiscard]] bool is_active() const { return schedule_.is_active(); }
-  [[nodiscard]] bool has_leader() const { return leader_.has_value(); }
+  [[nodiscard]] bool has_leader() const { return leader_ && !outage_; }
+  /// Set while the shard awaits its recovery. It then counts as unreachable and without a leader,
+  /// but still receives requests, which it refuses or which are steps of that recovery.
+  [[nodiscard]] const std::optional<Error>& get_outage() const { return outage_; }
   /// The term of the latest known leader.
   [[nodiscard]] protocol::Term get_leader_term() const { return leader_term_; }
   [[nodiscard]] protocol::Term get_replica_term(ReplicaIndex replica) const {
@@ -156,6 +162,7 @@ class ShardSession {
   Duration min_timeout_{};
   std::optional<Duration> step_offset_;
   std::optional<Error> rejection_;
+  std::optional<Error> outage_;
 };
 
 }  // namespace firmdb::client

@@ -60,7 +60,7 @@ void ShardStream::handle_batch(const protocol::StreamBatch& batch) {
     subscription_.start_sequence = batch.first_sequence;
     subscription_.is_cursor_open = true;
     send_subscription();
-    has_restore_gap_ = batch.missed_count > 0;
+    opening_ = {batch.missed_count > 0, batch.hidden_count};
     return;
   }
   const MonotonicTime now = context_.get_time();
@@ -72,7 +72,7 @@ void ShardStream::handle_batch(const protocol::StreamBatch& batch) {
   silence_time_ = now + kStreamSilenceTimeout;
   if (!std::exchange(is_live_, true)) {
     listener_.handle_live(get_shard_index(shard_), expected, batch.origin,
-                          std::exchange(has_restore_gap_, false));
+                          std::exchange(opening_, {}));
   }
 
   // Another copy of a deferred record would not help, and could delay what the listener waits for.

@@ -15,6 +15,14 @@ enum class DeliveryStatus : std::uint8_t {
   kMalformed,
 };
 
+/// What a shard has said about a cursor when the subscription opened it.
+struct CursorOpening {
+  /// The cursor was created after a restore and has no acknowledgement yet.
+  bool has_restore_gap = false;
+  /// A protocol::CursorState.
+  std::uint64_t state = protocol::CursorState::kConfirmed;
+};
+
 /// Receives the events of the streams of a site's shards, with each shard's own sequence numbers.
 class ShardStreamListener {
  public:
@@ -26,9 +34,9 @@ class ShardStreamListener {
                                         ByteView record) = 0;
   virtual void handle_gap(ShardIndex index, std::uint64_t first_sequence,
                           std::uint64_t missed_count) = 0;
-  /// `has_restore_gap`: the cursor was created after a restore and has no acknowledgement yet.
+  /// Only the first call has the `opening`.
   virtual void handle_live(ShardIndex index, std::uint64_t next_sequence, std::uint64_t origin,
-                           bool has_restore_gap) = 0;
+                           CursorOpening opening) = 0;
   virtual void handle_silence(ShardIndex index) = 0;
   /// Must cancel the stream.
   virtual void fail(Error error) = 0;
@@ -79,7 +87,7 @@ class ShardStream {
   /// MonotonicTime::max() once silence has been reported.
   MonotonicTime silence_time_;
   /// Reported once the stream is live.
-  bool has_restore_gap_ = false;
+  CursorOpening opening_;
   bool is_live_ = false;
   bool has_ended_ = false;
 };

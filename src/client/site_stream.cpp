@@ -70,7 +70,7 @@ void SiteStream::start_stream() {
 }
 
 void SiteStream::handle_live(ShardIndex index, std::uint64_t next_sequence, std::uint64_t origin,
-                             bool has_restore_gap) {
+                             CursorOpening opening) {
   if (index > 0 && position_[index] == 0) {
     position_[index] = origin;
     if (starts_at_sequence_ && next_sequence != origin) {
@@ -80,11 +80,33 @@ void SiteStream::handle_live(ShardIndex index, std::uint64_t next_sequence, std:
     }
   }
   advance_position(index, next_sequence);
-  has_restore_gap_ = has_restore_gap_ || has_restore_gap;
+  has_restore_gap_ |=
+      opening.has_restore_gap || opening.state == protocol::CursorState::kUnconfirmed;
+  created_count_ += opening.state == protocol::CursorState::kCreatedByThisRequest ? 1 : 0;
   is_live_[index] = true;
-  if (std::ranges::find(is_live_, false) != is_live_.end()) {
+  report_live();
+}
+
+void SiteStream::handle_confirmation() {
+  is_confirming_ = false;
+  if (!has_ended_) {
+    report_live();
+  }
+}
+
+void SiteStream::report_live() {
+  if (is_confirming_ || std::ranges::find(is_live_, false) != is_live_.end()) {
     return;
   }
+  // Invariant: a shard that lacked the cursor has skipped its records, so the cursor is confirmed
+  // only if it is new at all shards, or by the acknowledgement of a gap.
+  const std::size_t created_count = std::exchange(created_count_, 0);
+  if (created_count == position_.size() && sink_.confirm_cursor) {
+    is_confirming_ = true;
+    sink_.confirm_cursor(position_);
+    return;
+  }
+  has_restore_gap_ |= created_count > 0;
   if (!has_started_) {
     start_stream();
   }

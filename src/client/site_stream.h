@@ -21,6 +21,8 @@ struct StreamSink {
   std::function<void()> on_silence;
   std::function<void(const Error&)> on_error;
   std::function<void(const StreamPosition&)> on_position;
+  /// Set with a cursor at several shards. SiteStream::handle_confirmation() must follow.
+  std::function<void(const StreamPosition&)> confirm_cursor{};
 };
 
 class SiteStream final : public ShardStreamListener {
@@ -35,6 +37,8 @@ class SiteStream final : public ShardStreamListener {
 
   /// Returns nullptr if `shard` is of another site.
   ShardStream* find_shard_stream(ShardId shard);
+  /// The shards have answered StreamSink::confirm_cursor().
+  void handle_confirmation();
   void run_timers();
   [[nodiscard]] MonotonicTime get_next_time() const;
 
@@ -49,9 +53,11 @@ class SiteStream final : public ShardStreamListener {
   void handle_gap(ShardIndex index, std::uint64_t first_sequence,
                   std::uint64_t missed_count) override;
   void handle_live(ShardIndex index, std::uint64_t next_sequence, std::uint64_t origin,
-                   bool has_restore_gap) override;
+                   CursorOpening opening) override;
   void handle_silence(ShardIndex index) override;
 
+  /// Reports that the stream is live, if every shard is.
+  void report_live();
   /// Numbers the stream, once every shard has reported its position.
   void start_stream();
   /// Gives a number to each record of the shard `index` before `end_sequence`.
@@ -71,7 +77,11 @@ class SiteStream final : public ShardStreamListener {
   std::uint64_t next_sequence_ = 0;
   /// By shard index.
   std::vector<bool> is_live_;
+  /// The site has been restored, or only some of its shards had the cursor.
   bool has_restore_gap_ = false;
+  /// The shards at which this subscription has created the cursor.
+  std::size_t created_count_ = 0;
+  bool is_confirming_ = false;
   bool has_reported_silence_ = false;
   bool has_started_ = false;
   bool has_ended_ = false;

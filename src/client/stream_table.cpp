@@ -46,9 +46,12 @@ DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteV
   }
   change = {record->transaction, record->timestamp, record->deadline, std::string(*table),
             record->is_delete};
-  const DeliveryStatus status = decode_in_place(record->row, change.row);
+  ByteReader reader(record->row);
+  decode_from(reader, change.row);
+  change.criticality = reader.is_at_end() ? 0 : std::min(reader.read_byte(), kMaxCriticality);
+  change.definition = tables.find_definition(record->table);
   tables.pad_row(record->table, change.row);
-  return status;
+  return reader.has_failed() ? DeliveryStatus::kMalformed : DeliveryStatus::kDelivered;
 }
 
 }  // namespace
@@ -62,7 +65,7 @@ void StreamTable::follow_outcomes(StreamId id, const StreamOptions& options,
 void StreamTable::follow_changes(StreamId id, const StreamOptions& options,
                                  StreamHandler<Change> handler) {
   const SiteId site = options.site.value_or(context_.get_options().home_site);
-  if (!context_.check_site(site)) {
+  if (!context_.check_site(site) && (tables_.is_empty() || tables_.is_outdated())) {
     tables_.refresh_tables(site);
   }
   add_stream(id, protocol::StreamKind::kChanges, options,
@@ -119,6 +122,14 @@ void StreamTable::add_stream(StreamId id, protocol::StreamKind kind, const Strea
     cursor =
         merged_cursors_.try_emplace({site, options.cursor}, std::make_shared<CursorPositions>())
             .first->second;
+    sink.confirm_cursor = [this, id, site, name = options.cursor](const StreamPosition& position) {
+      // After an error, the next subscription may report a gap without need.
+      send_cursor_update(site, name, position, [this, id](const std::optional<Error>&) {
+        if (const auto found = streams_.find(id); found != streams_.end()) {
+          found->second.handle_confirmation();
+        }
+      });
+    };
   }
   streams_.try_emplace(id, context_, site, subscription, options.start_position, std::move(cursor),
                        std::move(sink));
@@ -205,16 +216,51 @@ void StreamTable::acknowledge_merged_cursor(SiteId site, const std::string& curs
                           sequence, cursor, site)});
     return;
   }
-  const auto results = collect_first_error(
-      update->size(), [positions = found->second, sequence, update,
-                       callback = std::move(callback)](std::optional<Error>&& error) {
-        if (!error) {
-          positions->confirm_update(sequence + 1, *update);
-        }
-        invoke_if_set(callback, std::move(error));
-      });
-  for (std::size_t index = 0; index < update->size(); ++index) {
-    if (const std::uint64_t next_sequence = (*update)[index]; next_sequence == 0) {
+  store_position(site, cursor, sequence + 1, *update, std::move(callback));
+}
+
+void StreamTable::acknowledge_position(SiteId site, const std::string& cursor,
+                                       const StreamPosition& position,
+                                       Callback<std::optional<Error>> callback) {
+  const auto found = merged_cursors_.find({site, cursor});
+  const std::optional<std::uint64_t> next_sequence =
+      found != merged_cursors_.end() ? found->second->find_sequence(position) : std::nullopt;
+  if (context_.get_shard_count(site) == 1 && position.size() == 1) {
+    update_cursor(site, cursor, position.front() - 1, std::move(callback));
+  } else if (std::optional<Error> error = check_acknowledgement(site, cursor)) {
+    context_.defer_callback(std::move(callback), std::move(error));
+  } else if (!next_sequence) {
+    context_.defer_callback(
+        std::move(callback),
+        Error{Reason::kInvalidRequest,
+              fmt::format("position must have a number for each of the {} shards of site {}, and "
+                          "this client must have followed cursor \"{}\" there",
+                          context_.get_shard_count(site), site, cursor)});
+  } else {
+    store_position(site, cursor, *next_sequence, found->second->make_update(position),
+                   std::move(callback));
+  }
+}
+
+void StreamTable::store_position(SiteId site, const std::string& cursor,
+                                 std::uint64_t next_sequence, const StreamPosition& update,
+                                 Callback<std::optional<Error>> callback) {
+  send_cursor_update(site, cursor, update,
+                     [positions = merged_cursors_.at({site, cursor}), next_sequence, update,
+                      callback = std::move(callback)](std::optional<Error>&& error) {
+                       if (!error) {
+                         positions->confirm_update(next_sequence, update);
+                       }
+                       invoke_if_set(callback, std::move(error));
+                     });
+}
+
+void StreamTable::send_cursor_update(SiteId site, const std::string& cursor,
+                                     const StreamPosition& update,
+                                     Callback<std::optional<Error>> callback) {
+  const auto results = collect_first_error(update.size(), std::move(callback));
+  for (std::size_t index = 0; index < update.size(); ++index) {
+    if (const std::uint64_t next_sequence = update[index]; next_sequence == 0) {
       context_.defer_callback(results.get_callback(index), std::optional<Error>());
     } else {
       requests_.submit_command(

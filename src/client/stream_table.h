@@ -20,6 +20,9 @@ class StreamTable {
   /// `site` must exist. Acknowledges `sequence`; nullopt drops the cursor.
   void update_cursor(SiteId site, const std::string& cursor, std::optional<std::uint64_t> sequence,
                      Callback<std::optional<Error>> callback);
+  /// `site` must exist.
+  void acknowledge_position(SiteId site, const std::string& cursor, const StreamPosition& position,
+                            Callback<std::optional<Error>> callback);
 
   void handle_batch(ShardId shard, ShardSession& session, const protocol::StreamBatch& batch);
   void handle_rejection(StreamId id, const Error& error);
@@ -39,6 +42,12 @@ class StreamTable {
                                                            const std::string& cursor) const;
   void acknowledge_merged_cursor(SiteId site, const std::string& cursor, std::uint64_t sequence,
                                  Callback<std::optional<Error>> callback);
+  /// Sends `update`, which is as for CursorPositions::confirm_update(), and then confirms it.
+  void store_position(SiteId site, const std::string& cursor, std::uint64_t next_sequence,
+                      const StreamPosition& update, Callback<std::optional<Error>> callback);
+  /// Moves the cursor of each shard to its number in `update`, unless that is 0.
+  void send_cursor_update(SiteId site, const std::string& cursor, const StreamPosition& update,
+                          Callback<std::optional<Error>> callback);
 
   Context& context_;
   RequestTable& requests_;

@@ -110,7 +110,19 @@ std::optional<Error> TableCache::compile_table(CachedTable& cached) const {
   }
   cached.route.table = std::get<0>(compiled)->tables.back();
   cached.route.column_versions.resize(cached.route.table->columns.size(), version_);
+  const program::Table& table = *cached.route.table;
+  ChangedTable description{.id = cached.definition.id, .has_shard_column = table.is_sharded()};
+  for (const program::Column& column : table.columns) {
+    description.columns.push_back({column.name, column.type});
+  }
+  cached.description = std::make_shared<const ChangedTable>(std::move(description));
   return std::nullopt;
+}
+
+std::shared_ptr<const ChangedTable> TableCache::find_definition(program::TableId id) {
+  const auto found = tables_.find(id);
+  return found != tables_.end() && !compile_table(found->second) ? found->second.description
+                                                                 : nullptr;
 }
 
 void TableCache::pad_row(program::TableId id, Row& row) {

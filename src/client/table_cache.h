@@ -31,11 +31,14 @@ class TableCache {
   /// Makes find_route() fail for `table` until the next update.
   void forget_route(const std::string& table) { ids_by_name_.erase(table); }
 
+  [[nodiscard]] bool is_empty() const { return tables_.empty(); }
   [[nodiscard]] bool is_outdated() const { return version_ < context_.get_catalog_version(); }
   /// Compiles the table's definition on first use.
   Result<ReadingRoute> find_route(const std::string& table);
   /// Returns nullopt if the cache is older than the table, and an empty name if it was dropped.
   [[nodiscard]] std::optional<std::string_view> find_table_name(program::TableId id) const;
+  /// Returns null if the cache lacks the table `id`.
+  std::shared_ptr<const ChangedTable> find_definition(program::TableId id);
   /// Appends the added columns that a stored `row` of the table `id` lacks, as far as they are
   /// known.
   void pad_row(program::TableId id, Row& row);
@@ -45,6 +48,8 @@ class TableCache {
     program::Definition definition;
     /// Its `table` is null until the definition is compiled.
     ReadingRoute route;
+    /// Set with the route's `table`.
+    std::shared_ptr<const ChangedTable> description;
   };
 
   void request_tables(SiteId site);

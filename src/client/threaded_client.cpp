@@ -159,6 +159,12 @@ class ThreadedClient final : public Client, private IoSource {
                     std::move(callback));
   }
 
+  void acknowledge_position(SiteId site, std::string cursor, StreamPosition position,
+                            Callback<std::optional<Error>> callback) override {
+    enqueue_command(&ClientCore::acknowledge_position, site, std::move(cursor), std::move(position),
+                    std::move(callback));
+  }
+
   void drop_cursor(SiteId site, std::string cursor,
                    Callback<std::optional<Error>> callback) override {
     enqueue_command(&ClientCore::update_cursor, site, std::move(cursor),

@@ -54,10 +54,10 @@ void Metrics::report_error(const std::string& device, std::string_view kind,
   }
 }
 
-void Metrics::write_log(std::string_view device, std::string_view message) const {
+bool Metrics::write_log(std::string_view device, std::string_view message) const {
   std::string line = fmt::format("{}: {:.1000}", device, message);
   std::ranges::replace_if(line, absl::ascii_iscntrl, '?');
-  write_log_(line);
+  return write_log_(line);
 }
 
 std::vector<NodeStatus::Metric> Metrics::list_samples() const {

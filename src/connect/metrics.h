@@ -31,8 +31,9 @@ class DelayHistogram {
 
 class Metrics {
  public:
-  /// `write_log` receives one line without control characters, on any thread. It must not block.
-  explicit Metrics(std::function<void(const std::string&)> write_log)
+  /// `write_log` receives one line without control characters, on any thread. It must not block,
+  /// and returns false if it has dropped the line for that reason.
+  explicit Metrics(std::function<bool(const std::string&)> write_log)
       : write_log_(std::move(write_log)) {}
 
   /// The sample `firmdb_connect_<name>{<label>="<value>"}`. It lives as long as this object.
@@ -40,7 +41,8 @@ class Metrics {
   /// Counts an error, and logs it unless `device` had one of this `kind` logged in the last 10 s.
   /// Both become labels, so they must not come from a device's data.
   void report_error(const std::string& device, std::string_view kind, std::string_view message);
-  void write_log(std::string_view device, std::string_view message) const;
+  /// Returns false if the log has no room for the line now.
+  bool write_log(std::string_view device, std::string_view message) const;
   [[nodiscard]] std::vector<NodeStatus::Metric> list_samples() const;
 
   /// From the arrival of a row until the client's I/O thread has handled its publication.
@@ -54,7 +56,7 @@ class Metrics {
     std::chrono::steady_clock::time_point next_log_time;
   };
 
-  std::function<void(const std::string&)> write_log_;
+  std::function<bool(const std::string&)> write_log_;
   mutable std::mutex mutex_;
   std::map<std::tuple<std::string, std::string, std::string>, Counter> counters_;
   std::map<std::pair<std::string, std::string>, ErrorState> errors_;

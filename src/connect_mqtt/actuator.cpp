@@ -11,6 +11,7 @@ namespace {
 /// Each acknowledgement is one log write at the site.
 constexpr auto kAcknowledgementInterval = std::chrono::milliseconds(20);
 constexpr auto kFinalAcknowledgementTimeout = std::chrono::seconds(2);
+constexpr auto kReopeningInterval = std::chrono::seconds(1);
 /// Beyond this many, further changes wait at the site.
 constexpr std::size_t kMaxPendingCommands = 16'384;
 
@@ -49,10 +50,9 @@ struct Actuator::Mailbox {
 };
 
 Actuator::Actuator(boost::asio::io_context& io_context, const Mapping& mapping,
-                   Duration standby_delay, const ConnectorContext& context, TableLookup find_table)
+                   Duration standby_delay, const ConnectorContext& context)
     : mapping_(mapping),
       context_(context),
-      find_table_(std::move(find_table)),
       mailbox_(std::make_shared<Mailbox>()),
       queue_(mapping, context.client.get_home_site(), standby_delay, context.metrics),
       send_timer_(io_context),
@@ -70,7 +70,7 @@ Actuator::Actuator(boost::asio::io_context& io_context, const Mapping& mapping,
                  mailbox_->post_task([this] { send_publications(); });
                },
            .on_ready = [this] { send_publications(); },
-           .on_closed = [this] { queue_.requeue_publications(); }}) {
+           .on_closed = [this](int refusal_code) { queue_.requeue_publications(refusal_code); }}) {
   check_command_tables(mapping, context.client);
   mailbox_->io_context = &io_context;
   follow_cursor();
@@ -82,8 +82,10 @@ Actuator::~Actuator() {
     const std::lock_guard lock(mailbox_->mutex);
     mailbox_->io_context = nullptr;
   }
-  if (stream_) {
-    context_.client.cancel_stream(*stream_);
+  for (const std::optional<StreamId>& stream : {stream_, reopening_stream_}) {
+    if (stream) {
+      context_.client.cancel_stream(*stream);
+    }
   }
   if (const auto sequence = queue_.get_finished_sequence(); sequence > acknowledged_sequence_) {
     const Future<std::optional<Error>> result;
@@ -91,6 +93,14 @@ Actuator::~Actuator() {
                                        result.get_callback());
     std::ignore = result.is_ready(kFinalAcknowledgementTimeout);
   }
+}
+
+StreamOptions Actuator::make_stream_options() const {
+  StreamOptions options{.cursor = mapping_.cursor};
+  for (const CommandMapping& command : mapping_.commands) {
+    options.tables.push_back(command.table->name);
+  }
+  return options;
 }
 
 void Actuator::follow_cursor() {
@@ -105,10 +115,9 @@ void Actuator::follow_cursor() {
     };
   };
   const std::string name = "cursor " + mapping_.cursor;
-  StreamOptions options{.cursor = mapping_.cursor};
-  for (const CommandMapping& command : mapping_.commands) {
-    options.tables.push_back(command.table->name);
-  }
+  StreamOptions options = make_stream_options();
+  options.start_position = position_;
+  next_reopening_at_ = std::chrono::steady_clock::now() + kReopeningInterval;
   stream_ = context_.client.follow_changes(
       options,
       {.on_record = bind_handler([this](std::uint64_t sequence, const Change& change) {
@@ -118,7 +127,8 @@ void Actuator::follow_cursor() {
          queue_.add_gap(first_sequence, missed_count);
          send_publications();
        }),
-       .on_live = bind_handler([this, name](std::uint64_t) {
+       .on_live = bind_handler([this, name](std::uint64_t next_sequence) {
+         start_sequence_ = start_sequence_.value_or(next_sequence);
          context_.metrics.get_counter("is_connected", "device", name) = 1;
          context_.metrics.write_log(name, "following the site's changes");
        }),
@@ -126,23 +136,45 @@ void Actuator::follow_cursor() {
          context_.metrics.get_counter("is_connected", "device", name) = 0;
          context_.metrics.report_error(name, "connection", "the site is silent");
        }),
-       .on_error = bind_handler([name](const Error& error) {
-         throw std::runtime_error(fmt::format("cannot follow {}: {}", name, error.message));
-       }),
-       .on_position = bind_handler(
-           [this](const StreamPosition& position) { first_shard_position_ = position.front(); })});
+       .on_error = bind_handler([this](const Error& error) { handle_error(error); }),
+       .on_position =
+           bind_handler([this](const StreamPosition& position) { position_ = position; })});
+}
+
+void Actuator::handle_error(const Error& error) {
+  const std::string name = "cursor " + mapping_.cursor;
+  if (error.reason != Reason::kSiteUnreachable || !position_.empty()) {
+    throw std::runtime_error(fmt::format("cannot follow {}: {}", name, error.message));
+  }
+  context_.metrics.report_error(name, "connection", error.message);
+  stream_.reset();
+}
+
+// The next start would otherwise create it at the end of the stream, and skip the commands before.
+void Actuator::reopen_cursor() {
+  next_reopening_at_ = std::chrono::steady_clock::now() + kReopeningInterval;
+  Client& client = context_.client;
+  if (reopening_stream_) {
+    client.cancel_stream(*reopening_stream_);
+  }
+  StreamOptions options = make_stream_options();
+  if (position_.size() == 1) {
+    const std::optional<std::uint64_t> finished = queue_.get_finished_sequence();
+    options.start_sequence = finished ? *finished + 1 : start_sequence_;
+  }
+  const auto end_subscription = [this] {
+    if (const std::optional<StreamId> stream = std::exchange(reopening_stream_, std::nullopt)) {
+      context_.client.cancel_stream(*stream);
+    }
+  };
+  reopening_stream_ = client.follow_changes(
+      options, {.on_live = [mailbox = mailbox_, end_subscription](std::uint64_t) {
+        mailbox->post_task(end_subscription);
+      }});
 }
 
 void Actuator::handle_change(std::uint64_t sequence, const Change& change) {
-  TablePointer table;
-  try {
-    // This waits for the site only after DDL.
-    table = queue_.find_command(change) != nullptr ? find_table_(change.table) : nullptr;
-  } catch (const std::exception& error) {
-    context_.metrics.report_error("table " + change.table, "catalog", error.what());
-  }
-  queue_.add_change(sequence, change, table.get(), context_.client.get_site_time(),
-                    first_shard_position_ - 1);
+  queue_.add_change(sequence, change, context_.client.get_site_time(), position_.front() - 1);
   if (queue_.get_pending_count() >= kMaxPendingCommands) {
     context_.client.cancel_stream(*std::exchange(stream_, std::nullopt));
     ++subscription_number_;
@@ -162,7 +194,7 @@ void Actuator::send_publications() {
                                   publication->time_left);
       continue;
     }
-    if (const std::optional<WallTime> send_time = queue_.get_next_send_time()) {
+    if (const std::optional<WallTime> send_time = queue_.get_next_send_time(); send_time > now) {
       send_timer_.expires_after(*send_time - now);
       send_timer_.async_wait([this](const boost::system::error_code& error) {
         if (!error) {
@@ -177,9 +209,14 @@ void Actuator::send_publications() {
 void Actuator::acknowledge_periodically() {
   // Without a broker, this logs each missed command when it expires.
   queue_.expire_commands(context_.client.get_site_time());
-  if (!stream_ && acknowledged_sequence_ == queue_.get_last_sequence()) {
+  const bool is_reopening_due = std::chrono::steady_clock::now() >= next_reopening_at_;
+  if (!stream_ && (position_.empty() ? is_reopening_due
+                                     : queue_.get_pending_count() <= kMaxPendingCommands / 2)) {
     follow_cursor();
+  } else if (is_reopening_due && start_sequence_) {
+    reopen_cursor();
   }
+  send_publications();
   const std::optional<std::uint64_t> sequence = queue_.get_finished_sequence();
   if (sequence > acknowledged_sequence_ && !std::exchange(is_acknowledging_, true)) {
     const auto handle_result = [this, sequence](const std::optional<Error>& error) {

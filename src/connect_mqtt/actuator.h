@@ -13,7 +13,7 @@ class Actuator {
   /// The references must outlive the actuator. A handler on `io_context` throws std::runtime_error
   /// if the site ends the subscription.
   Actuator(boost::asio::io_context& io_context, const Mapping& mapping, Duration standby_delay,
-           const ConnectorContext& context, TableLookup find_table);
+           const ConnectorContext& context);
   /// Waits briefly for the acknowledgement of the finished commands.
   ~Actuator();
 
@@ -21,25 +21,34 @@ class Actuator {
   /// Lets the client's callbacks reach the actuator while it exists.
   struct Mailbox;
 
+  [[nodiscard]] StreamOptions make_stream_options() const;
   void follow_cursor();
+  /// Creates the cursor again if somebody has dropped it.
+  void reopen_cursor();
+  void handle_error(const Error& error);
   void handle_change(std::uint64_t sequence, const Change& change);
   void send_publications();
   void acknowledge_periodically();
 
   const Mapping& mapping_;
   ConnectorContext context_;
-  TableLookup find_table_;
   std::shared_ptr<Mailbox> mailbox_;
   CommandQueue queue_;
   boost::asio::steady_timer send_timer_;
   boost::asio::steady_timer acknowledgement_timer_;
-  /// nullopt while too many commands are pending.
+  /// nullopt while too many commands are pending, or the site is being restored.
   std::optional<StreamId> stream_;
+  /// The subscription of reopen_cursor(), until it has started.
+  std::optional<StreamId> reopening_stream_;
+  std::chrono::steady_clock::time_point next_reopening_at_;
   /// Records of an earlier subscription are ignored.
   std::uint64_t subscription_number_ = 0;
-  /// Devices compare a command's number with earlier ones. Unlike the merged stream's number, the
-  /// first shard's is the same in every delivery and for a standby.
-  std::uint64_t first_shard_position_ = 0;
+  /// After the last record; empty until the first subscription has started. Devices compare a
+  /// command's number with earlier ones. Unlike the merged stream's number, the first shard's is
+  /// the same in every delivery and for a standby.
+  StreamPosition position_;
+  /// Where the first subscription has started.
+  std::optional<std::uint64_t> start_sequence_;
   std::optional<std::uint64_t> acknowledged_sequence_;
   bool is_acknowledging_ = false;
   BrokerConnection connection_;

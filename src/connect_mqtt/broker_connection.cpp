@@ -8,6 +8,11 @@ namespace firmdb::connect::mqtt {
 namespace {
 
 constexpr auto kRetryDelay = std::chrono::milliseconds(100);
+/// The reasons of a DISCONNECT with which MQTT 5 lets a broker answer a PUBLISH.
+constexpr std::array kRefusalCodes{MQTT_RC_MALFORMED_PACKET,        MQTT_RC_PROTOCOL_ERROR,
+                                   MQTT_RC_IMPLEMENTATION_SPECIFIC, MQTT_RC_NOT_AUTHORIZED,
+                                   MQTT_RC_TOPIC_NAME_INVALID,      MQTT_RC_PACKET_TOO_LARGE,
+                                   MQTT_RC_PAYLOAD_FORMAT_INVALID,  MQTT_RC_QOS_NOT_SUPPORTED};
 
 }  // namespace
 
@@ -57,7 +62,12 @@ void BrokerConnection::open_session() {
           handlers_.on_reply(tag.mapped(), reason_code);
         }
       }),
-      .on_closed = bind_to_session([this](const std::string& cause) { close_session(cause); })};
+      .on_closed = bind_to_session([this](const std::string& cause) { close_session(cause); }),
+      .on_disconnect = bind_to_session([this](int reason_code) {
+        if (!tags_.empty() && std::ranges::count(kRefusalCodes, reason_code) > 0) {
+          refusal_code_ = reason_code;
+        }
+      })};
   try {
     session_.emplace(options_, topic_filters_, std::move(handlers));
   } catch (const std::runtime_error& error) {
@@ -73,10 +83,12 @@ void BrokerConnection::close_session(const std::string& cause) {
   window_size_ = 0;
   is_connected_ = 0;
   tags_.clear();
-  retry_timer_.expires_after(kRetryDelay);
+  // A broker that refuses one publication is ready for the others.
+  const int refusal_code = std::exchange(refusal_code_, 0);
+  retry_timer_.expires_after(refusal_code != 0 ? Duration() : kRetryDelay);
   retry_timer_.async_wait([this](boost::system::error_code) { open_session(); });
   if (handlers_.on_closed) {
-    handlers_.on_closed();
+    handlers_.on_closed(refusal_code);
   }
 }
 

@@ -18,8 +18,9 @@ class BrokerConnection {
     /// These run on the io_context, and may be empty. `tag` is that of publish_message().
     std::function<void(std::uint64_t tag, int reason_code)> on_reply;
     std::function<void()> on_ready;
-    /// The unanswered publications are forgotten.
-    std::function<void()> on_closed;
+    /// The unanswered publications are forgotten. `refusal_code` is not 0 if the broker has ended
+    /// the connection with a reason that one of them can have caused.
+    std::function<void(int refusal_code)> on_closed;
   };
 
   /// `name` labels its metrics. The references must outlive the connection.
@@ -50,6 +51,8 @@ class BrokerConnection {
   Counter& is_connected_;
   boost::asio::steady_timer retry_timer_;
   std::uint64_t session_number_ = 0;
+  /// For Handlers::on_closed().
+  int refusal_code_ = 0;
   /// 0 unless the session is ready.
   std::size_t window_size_ = 0;
   /// Of the unanswered publications, by message id.

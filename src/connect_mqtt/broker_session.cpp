@@ -102,7 +102,11 @@ void BrokerSession::set_callbacks() {
     kGetSession(data)->handle_connection_reply(reason_code, std::min(window_size, kMaxWindowSize));
   });
   mosquitto_disconnect_callback_set(handle, [](mosquitto*, void* data, int result) {
-    kGetSession(data)->close_session(describe_result(result));
+    BrokerSession& session = *kGetSession(data);
+    if (result >= MQTT_RC_UNSPECIFIED && !session.is_closed_ && session.handlers_.on_disconnect) {
+      session.handlers_.on_disconnect(result);
+    }
+    session.close_session(describe_result(result));
   });
   mosquitto_subscribe_callback_set(
       handle, [](mosquitto*, void* data, int message_id, int count, const int* reason_codes) {

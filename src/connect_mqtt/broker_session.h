@@ -27,6 +27,8 @@ class BrokerSession {
     std::function<void(int message_id, int reason_code)> on_reply;
     /// No call follows.
     std::function<void(const std::string& cause)> on_closed;
+    /// Precedes on_closed() if the broker has sent a DISCONNECT with an error. May be empty.
+    std::function<void(int reason_code)> on_disconnect{};
   };
 
   /// Starts to connect. The subscriptions deliver neither retained

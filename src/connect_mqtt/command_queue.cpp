@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <mosquitto.h>
 
+#include <ranges>
+
 #include "base/milliseconds.h"
 
 namespace firmdb::connect::mqtt {
@@ -12,6 +14,12 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxPeerHashes = 65'536;
+/// A log that nobody reads must not stop the commands, or take all memory.
+constexpr std::size_t kMaxUnloggedReports = 65'536;
+/// Some brokers refuse a publication by closing the connection without a reason.
+constexpr int kMaxLossCount = 5;
+constexpr const char* kDroppedTableDetail =
+    "the table was dropped before the connector had read this command";
 
 std::size_t hash_message(const Message& message) {
   return absl::HashOf(message.topic, message.payload);
@@ -21,66 +29,107 @@ std::string format_json(const Json& object) {
   return object.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-bool has_columns(const program::Table& table, const std::vector<program::Column>& columns) {
-  return table.columns.size() >= columns.size() &&
-         std::equal(columns.begin(), columns.end(), table.columns.begin(),
-                    [](const program::Column& left, const program::Column& right) {
-                      return left.name == right.name && left.type == right.type;
-                    });
+/// Returns why the rows of `table` cannot be read as those of `command`, or nullptr.
+const char* find_mismatch(const ChangedTable* table, const CommandMapping& command) {
+  if (table == nullptr) {
+    return kDroppedTableDetail;
+  }
+  if (table->id == command.table->id) {
+    return nullptr;
+  }
+  const std::vector<program::Column>& columns = command.table->columns;
+  if (table->columns.size() < columns.size() ||
+      !std::equal(columns.begin(), columns.end(), table->columns.begin(),
+                  [](const program::Column& left, const ResultColumn& right) {
+                    return left.name == right.name && left.type == right.type;
+                  })) {
+    return "the table was replaced by one with other columns; restart the connector";
+  }
+  return table->has_shard_column && !command.table->is_sharded()
+             ? "the table was replaced by one with a shard_column; restart the connector"
+             : nullptr;
+}
+
+/// Names the values of `change` by its own table's columns, or else by their positions from 1.
+CommandMapping make_report_mapping(const Change& change) {
+  const auto table = std::make_shared<program::Table>();
+  for (std::size_t index = 0; index < change.row.size(); ++index) {
+    const bool has_name = change.definition && index < change.definition->columns.size();
+    table->columns.push_back(
+        {has_name ? change.definition->columns[index].name : std::to_string(index + 1)});
+  }
+  return {.table = table};
 }
 
 }  // namespace
 
-const CommandMapping* CommandQueue::find_command(const Change& change) const {
-  const auto command = std::ranges::find_if(mapping_.commands, [&](const CommandMapping& each) {
-    return each.table->name == change.table;
-  });
-  return command == mapping_.commands.end() || change.is_delete ? nullptr : &*command;
-}
-
-void CommandQueue::add_change(std::uint64_t sequence, const Change& change,
-                              const program::Table* table, WallTime now,
+void CommandQueue::add_change(std::uint64_t sequence, const Change& change, WallTime now,
                               std::optional<std::uint64_t> shard_sequence) {
   last_sequence_ = sequence;
   first_sequence_ = std::min(first_sequence_, sequence);
-  const CommandMapping* command = find_command(change);
-  if (command == nullptr) {
+  const auto found = std::ranges::find_if(mapping_.commands, [&](const CommandMapping& each) {
+    return each.table->name == change.table;
+  });
+  const CommandMapping* const command = found != mapping_.commands.end() ? &*found : nullptr;
+  // A dropped table has no name.
+  if (change.is_delete || (command == nullptr && !change.table.empty())) {
+    return;
+  }
+  const std::uint64_t number = shard_sequence.value_or(sequence);
+  if (const char* mismatch = command != nullptr ? find_mismatch(change.definition.get(), *command)
+                                                : kDroppedTableDetail;
+      command == nullptr || mismatch != nullptr) {
+    Json report = make_command_object(make_report_mapping(change), site_, number, change);
+    report["detail"] = mismatch;
+    queue_report(sequence, "invalid", std::move(report));
     return;
   }
   Entry& entry = entries_[sequence];
-  entry.message.payload =
-      format_json(make_command_object(*command, site_, shard_sequence.value_or(sequence), change));
+  entry.message.payload = format_json(make_command_object(*command, site_, number, change));
   entry.deadline = change.deadline + command->grace;
   entry.send_time = now + std::clamp((entry.deadline - now) / 2, Duration(), standby_delay_);
   try {
-    if (table != nullptr && !has_columns(*table, command->table->columns)) {
-      throw MessageError("the table was replaced by one with other columns; restart the connector");
-    }
-    if (table != nullptr && table->is_sharded() && !command->table->is_sharded()) {
-      throw MessageError(
-          "the table was replaced by one with a shard_column; restart the connector");
-    }
     entry.message.topic = make_command_topic(*command, change.row);
-    unsent_commands_.insert(sequence);
-    // Commands keep their order, so the earlier ones must be due by then too.
-    for (auto earlier = std::next(unsent_commands_.rbegin());
-         earlier != unsent_commands_.rend() && entries_.at(*earlier).send_time > entry.send_time;
+    queue_command(sequence, change.criticality);
+  } catch (const MessageError& error) {
+    report_command(sequence, "invalid", error.what());
+  }
+}
+
+void CommandQueue::queue_command(std::uint64_t sequence, Criticality criticality) {
+  Entry& entry = entries_.at(sequence);
+  entry.criticality = criticality;
+  std::set<std::uint64_t>& topic_commands = commands_by_topic_[entry.message.topic];
+  for (const std::uint64_t earlier_sequence : std::views::reverse(topic_commands)) {
+    Entry& earlier = entries_.at(earlier_sequence);
+    if (earlier.criticality >= criticality) {
+      break;
+    }
+    select_queue(entry).insert(select_queue(earlier).extract(earlier_sequence));
+    earlier.criticality = criticality;
+  }
+  topic_commands.insert(sequence);
+  select_queue(entry).insert(sequence);
+  // Commands keep their order, so the earlier ones must be due by then too.
+  for (const std::set<std::uint64_t>& queue : unsent_commands_) {
+    for (auto earlier = std::make_reverse_iterator(queue.lower_bound(sequence));
+         standby_delay_ > Duration() && earlier != queue.rend() &&
+         entries_.at(*earlier).send_time > entry.send_time;
          ++earlier) {
       entries_.at(*earlier).send_time = entry.send_time;
     }
-  } catch (const MessageError& error) {
-    report_command(sequence, "invalid", error.what());
   }
 }
 
 void CommandQueue::add_gap(std::uint64_t first_sequence, std::uint64_t missed_count) {
   last_sequence_ = first_sequence + missed_count - 1;
   first_sequence_ = std::min(first_sequence_, first_sequence);
-  queue_report(first_sequence, "gap",
-               {{"site", site_},
-                {"sequence", std::to_string(first_sequence)},
-                {"missed_count", missed_count},
-                {"detail", "the site no longer retains these changes"}});
+  queue_report(
+      first_sequence, "gap",
+      {{"site", site_},
+       {"sequence", std::to_string(first_sequence)},
+       {"missed_count", missed_count},
+       {"detail", "the site does not retain these changes, or the role may not read them"}});
 }
 
 void CommandQueue::handle_peer_message(const Message& message) {
@@ -94,77 +143,120 @@ void CommandQueue::handle_peer_message(const Message& message) {
 }
 
 void CommandQueue::expire_commands(WallTime now) {
-  while (!unsent_commands_.empty()) {
-    const std::uint64_t sequence = *unsent_commands_.begin();
-    const Entry& entry = entries_.at(sequence);
-    if (peer_hashes_.contains(hash_message(entry.message))) {
-      ++metrics_.get_counter("commands_total", "result", "sent_by_peer");
-      entries_.erase(sequence);
-    } else if (now >= entry.deadline) {
-      report_command(
-          sequence, "expired",
-          fmt::format("{} ms after the deadline", Milliseconds(now - entry.deadline).count()));
-    } else {
-      return;
+  for (const std::set<std::uint64_t>& queue : unsent_commands_) {
+    while (!queue.empty()) {
+      const std::uint64_t sequence = *queue.begin();
+      const Entry& entry = entries_.at(sequence);
+      if (peer_hashes_.contains(hash_message(entry.message))) {
+        ++metrics_.get_counter("commands_total", "result", "sent_by_peer");
+        remove_entry(sequence);
+      } else if (now >= entry.deadline) {
+        report_command(
+            sequence, "expired",
+            fmt::format("{} ms after the deadline", Milliseconds(now - entry.deadline).count()));
+      } else {
+        break;
+      }
     }
-    unsent_commands_.erase(sequence);
   }
+  write_reports();
 }
 
 std::optional<CommandQueue::Publication> CommandQueue::take_publication(WallTime now) {
   expire_commands(now);
-  if (const std::optional<WallTime> send_time = get_next_send_time();
-      send_time && (standby_delay_ == Duration() || *send_time <= now)) {
-    const std::uint64_t sequence = unsent_commands_.extract(unsent_commands_.begin()).value();
-    const Entry& entry = entries_.at(sequence);
-    return Publication{sequence, entry.message, entry.deadline - now};
+  std::set<std::uint64_t>* next_queue = &unsent_reports_;
+  for (std::set<std::uint64_t>& queue : unsent_commands_) {
+    if (!queue.empty() &&
+        (standby_delay_ == Duration() || entries_.at(*queue.begin()).send_time <= now)) {
+      next_queue = &queue;
+    }
   }
-  if (unsent_reports_.empty()) {
+  if (next_queue->empty()) {
     return std::nullopt;
   }
-  const std::uint64_t sequence = unsent_reports_.extract(unsent_reports_.begin()).value();
-  return Publication{sequence, entries_.at(sequence).message};
+  const std::uint64_t sequence = *next_queue->begin();
+  const Entry& entry = entries_.at(sequence);
+  if (!unanswered_.empty() &&
+      (entry.is_suspect() || entries_.at(*unanswered_.begin()).is_suspect())) {
+    return std::nullopt;
+  }
+  unanswered_.insert(next_queue->extract(sequence));
+  return Publication{sequence, entry.message,
+                     entry.is_report ? std::nullopt : std::optional(entry.deadline - now)};
 }
 
 void CommandQueue::handle_reply(std::uint64_t sequence, int reason_code) {
   const bool is_report = entries_.at(sequence).is_report;
-  if (!is_report && reason_code != kPublishSuccess) {
-    report_command(sequence, reason_code == kNoMatchingSubscribers ? "no_subscriber" : "refused",
-                   mosquitto_reason_string(reason_code));
-    return;
-  }
-  if (!is_report) {
+  if (reason_code != kPublishSuccess && reason_code != kNoMatchingSubscribers) {
+    refuse_entry(sequence, mosquitto_reason_string(reason_code));
+  } else if (!is_report && reason_code == kNoMatchingSubscribers) {
+    report_command(sequence, "no_subscriber", mosquitto_reason_string(reason_code));
+  } else if (!remove_entry(sequence).is_report) {
     ++metrics_.get_counter("commands_total", "result", "sent");
-  } else if (reason_code != kPublishSuccess && reason_code != kNoMatchingSubscribers) {
-    metrics_.report_error(mapping_.report_topic, "refused", mosquitto_reason_string(reason_code));
   }
-  entries_.erase(sequence);
 }
 
-void CommandQueue::requeue_publications() {
-  for (const auto& [sequence, entry] : entries_) {
-    (entry.is_report ? unsent_reports_ : unsent_commands_).insert(sequence);
+void CommandQueue::requeue_publications(int refusal_code) {
+  const bool is_alone = unanswered_.size() == 1;
+  for (const std::uint64_t sequence : std::exchange(unanswered_, {})) {
+    Entry& entry = entries_.at(sequence);
+    select_queue(entry).insert(sequence);
+    ++entry.loss_count;
+    if (refusal_code != 0 && ++entry.refusal_count > 1 && is_alone) {
+      refuse_entry(sequence, mosquitto_reason_string(refusal_code));
+    } else if (entry.loss_count >= kMaxLossCount && is_alone) {
+      refuse_entry(sequence, fmt::format("the connection ended after each of {} publications",
+                                         entry.loss_count));
+    }
   }
 }
 
 std::optional<WallTime> CommandQueue::get_next_send_time() const {
-  if (unsent_commands_.empty()) {
-    return std::nullopt;
+  std::optional<WallTime> send_time;
+  for (const std::set<std::uint64_t>& queue : unsent_commands_) {
+    if (!queue.empty()) {
+      send_time =
+          std::min(send_time.value_or(WallTime::max()), entries_.at(*queue.begin()).send_time);
+    }
   }
-  return entries_.at(*unsent_commands_.begin()).send_time;
+  return send_time;
 }
 
 std::optional<std::uint64_t> CommandQueue::get_finished_sequence() const {
-  if (entries_.empty()) {
+  if (entries_.empty() && unlogged_reports_.empty()) {
     return last_sequence_;
   }
-  const std::uint64_t first_unfinished = entries_.begin()->first;
+  const std::uint64_t first_unfinished =
+      std::min(entries_.empty() ? UINT64_MAX : entries_.begin()->first,
+               unlogged_reports_.empty() ? UINT64_MAX : unlogged_reports_.begin()->first);
   return first_unfinished > first_sequence_ ? std::optional(first_unfinished - 1) : std::nullopt;
+}
+
+CommandQueue::Entry CommandQueue::remove_entry(std::uint64_t sequence) {
+  Entry entry = std::move(entries_.extract(sequence).mapped());
+  select_queue(entry).erase(sequence);
+  unanswered_.erase(sequence);
+  if (const auto topic = commands_by_topic_.find(entry.message.topic);
+      topic != commands_by_topic_.end() && topic->second.erase(sequence) > 0 &&
+      topic->second.empty()) {
+    commands_by_topic_.erase(topic);
+  }
+  return entry;
+}
+
+void CommandQueue::refuse_entry(std::uint64_t sequence, std::string_view detail) {
+  if (entries_.at(sequence).is_report) {
+    metrics_.report_error(mapping_.report_topic, "refused", detail);
+    remove_entry(sequence);
+  } else {
+    report_command(sequence, "refused", detail);
+  }
 }
 
 void CommandQueue::report_command(std::uint64_t sequence, std::string_view reason,
                                   std::string_view detail) {
-  Json report = Json::parse(entries_.at(sequence).message.payload);
+  const Entry command = remove_entry(sequence);
+  Json report = Json::parse(command.message.payload);
   report["detail"] = detail;
   queue_report(sequence, reason, std::move(report));
 }
@@ -175,7 +267,20 @@ void CommandQueue::queue_report(std::uint64_t sequence, std::string_view reason,
       entries_[sequence] = {{mapping_.report_topic, format_json(report)}, {}, {}, true};
   unsent_reports_.insert(sequence);
   ++metrics_.get_counter("commands_total", "result", reason);
-  metrics_.write_log("missed command", entry.message.payload);
+  if (unlogged_reports_.size() < kMaxUnloggedReports) {
+    unlogged_reports_[sequence] = entry.message.payload;
+  } else {
+    metrics_.report_error("missed command", "log",
+                          fmt::format("{} reports wait for the log", kMaxUnloggedReports));
+  }
+  write_reports();
+}
+
+void CommandQueue::write_reports() {
+  while (!unlogged_reports_.empty() &&
+         metrics_.write_log("missed command", unlogged_reports_.begin()->second)) {
+    unlogged_reports_.erase(unlogged_reports_.begin());
+  }
 }
 
 }  // namespace firmdb::connect::mqtt

@@ -2,11 +2,14 @@
 // cursor's position come out. Times are site time. Not thread-safe.
 //
 // Invariants: no command is published at or after its deadline. The cursor passes a command only
-// after the broker has accepted it from some process, or has answered this one's report of it.
+// after the broker has accepted it from some process, or has answered this one's report of it and
+// the log has that report. The commands of one topic, or of one criticality, keep their order.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <deque>
 #include <set>
 
@@ -33,29 +36,28 @@ class CommandQueue {
   CommandQueue(const Mapping& mapping, SiteId site, Duration standby_delay, Metrics& metrics)
       : mapping_(mapping), site_(site), standby_delay_(standby_delay), metrics_(metrics) {}
 
-  /// Returns nullptr if `change` is no command.
-  [[nodiscard]] const CommandMapping* find_command(const Change& change) const;
-  /// These two take the stream's records in order. `table` is the present definition of
-  /// `change.table`, or nullptr if that is unknown.
-  void add_change(std::uint64_t sequence, const Change& change, const program::Table* table,
-                  WallTime now, std::optional<std::uint64_t> shard_sequence = std::nullopt);
+  /// These two take the records of the mapping's tables in order.
+  void add_change(std::uint64_t sequence, const Change& change, WallTime now,
+                  std::optional<std::uint64_t> shard_sequence = std::nullopt);
   void add_gap(std::uint64_t first_sequence, std::uint64_t missed_count);
   /// The broker has delivered another process's command.
   void handle_peer_message(const Message& message);
 
-  /// At the head of the queue, drops the commands that a peer has sent, and reports expired ones.
+  /// Of the next commands of each criticality, drops those that a peer has sent, and reports
+  /// expired ones. Also writes the reports for which the log had no room.
   void expire_commands(WallTime now);
-  /// Returns the next due command, or else the next report. The caller publishes it at once.
+  /// Returns the most critical due command, or else the next report. The caller publishes it at
+  /// once.
   std::optional<Publication> take_publication(WallTime now);
   void handle_reply(std::uint64_t sequence, int reason_code);
   /// The connection was lost, so the publications without a reply are queued again.
-  void requeue_publications();
+  /// `refusal_code` is as for BrokerConnection::Handlers::on_closed().
+  void requeue_publications(int refusal_code = 0);
 
   /// When a standby's next command is due.
   [[nodiscard]] std::optional<WallTime> get_next_send_time() const;
   /// The last sequence number up to which every record is finished.
   [[nodiscard]] std::optional<std::uint64_t> get_finished_sequence() const;
-  [[nodiscard]] std::optional<std::uint64_t> get_last_sequence() const { return last_sequence_; }
   [[nodiscard]] std::size_t get_pending_count() const { return entries_.size(); }
 
  private:
@@ -64,8 +66,26 @@ class CommandQueue {
     WallTime send_time;
     WallTime deadline;
     bool is_report = false;
+    /// A command's own, or that of a later one of its topic if that is higher.
+    Criticality criticality = 0;
+    /// The connections that have ended while it was unanswered, and those with a refusal.
+    int loss_count = 0;
+    int refusal_count = 0;
+
+    /// It may be what ends the connections, so it is sent while no other is unanswered.
+    [[nodiscard]] bool is_suspect() const { return loss_count > 1 || refusal_count > 0; }
   };
 
+  void queue_command(std::uint64_t sequence, Criticality criticality);
+  /// The set in which `entry` waits for its publication.
+  std::set<std::uint64_t>& select_queue(const Entry& entry) {
+    return entry.is_report ? unsent_reports_ : unsent_commands_.at(entry.criticality);
+  }
+  /// Removes a command or a report, and returns it.
+  Entry remove_entry(std::uint64_t sequence);
+  /// Reports a command. A report is only logged.
+  void refuse_entry(std::uint64_t sequence, std::string_view detail);
+  void write_reports();
   void report_command(std::uint64_t sequence, std::string_view reason, std::string_view detail);
   void queue_report(std::uint64_t sequence, std::string_view reason, nlohmann::json report);
 
@@ -78,8 +98,13 @@ class CommandQueue {
   std::optional<std::uint64_t> last_sequence_;
   /// Unfinished records, by sequence number. A gap has its first number.
   std::map<std::uint64_t, Entry> entries_;
-  std::set<std::uint64_t> unsent_commands_;
+  /// By Entry::criticality.
+  std::array<std::set<std::uint64_t>, kMaxCriticality + 1> unsent_commands_;
   std::set<std::uint64_t> unsent_reports_;
+  std::set<std::uint64_t> unanswered_;
+  /// The unfinished commands. Their criticalities do not rise with their sequence numbers.
+  absl::flat_hash_map<std::string, std::set<std::uint64_t>> commands_by_topic_;
+  std::map<std::uint64_t, std::string> unlogged_reports_;
   /// Hashes of the latest peer messages, which can arrive before their changes.
   absl::flat_hash_set<std::size_t> peer_hashes_;
   std::deque<std::size_t> peer_hash_order_;

@@ -38,8 +38,7 @@ class Worker {
 
 class ThreadedConnector final : public Connector {
  public:
-  ThreadedConnector(Mapping mapping, Duration standby_delay, const ConnectorContext& context,
-                    TableLookup find_table)
+  ThreadedConnector(Mapping mapping, Duration standby_delay, const ConnectorContext& context)
       : mapping_(std::move(mapping)), context_(context), publisher_(context) {
     if (!mapping_.readings.empty()) {
       std::vector<std::string> topic_filters;
@@ -53,8 +52,7 @@ class ThreadedConnector final : public Connector {
       reading_worker_.start_thread();
     }
     if (!mapping_.commands.empty()) {
-      actuator_.emplace(command_worker_.io_context, mapping_, standby_delay, context,
-                        std::move(find_table));
+      actuator_.emplace(command_worker_.io_context, mapping_, standby_delay, context);
       command_worker_.start_thread();
     }
   }
@@ -96,8 +94,7 @@ class ThreadedConnector final : public Connector {
 }  // namespace
 
 std::unique_ptr<Connector> Connector::create(Mapping mapping, Duration standby_delay,
-                                             const ConnectorContext& context,
-                                             TableLookup find_table) {
+                                             const ConnectorContext& context) {
   for (const ReadingMapping& reading : mapping.readings) {
     if (standby_delay > Duration() &&
         std::ranges::count(reading.sources, Source::Kind::kArrival, &Source::kind) > 0) {
@@ -107,8 +104,7 @@ std::unique_ptr<Connector> Connector::create(Mapping mapping, Duration standby_d
                       reading.topic_filter));
     }
   }
-  return std::make_unique<ThreadedConnector>(std::move(mapping), standby_delay, context,
-                                             std::move(find_table));
+  return std::make_unique<ThreadedConnector>(std::move(mapping), standby_delay, context);
 }
 
 }  // namespace firmdb::connect::mqtt

@@ -9,10 +9,10 @@ namespace firmdb::connect::mqtt {
 
 class Connector {
  public:
-  /// Runs until destruction. `standby_delay` is 0 unless this is a standby. `find_table` is called
-  /// on another thread. Throws std::runtime_error if the mapping does not allow a standby.
+  /// Runs until destruction. `standby_delay` is 0 unless this is a standby.
+  /// Throws std::runtime_error if the mapping does not allow a standby.
   static std::unique_ptr<Connector> create(Mapping mapping, Duration standby_delay,
-                                           const ConnectorContext& context, TableLookup find_table);
+                                           const ConnectorContext& context);
   virtual ~Connector() = default;
 
   /// Throws std::runtime_error if the site has ended the subscription to the cursor.

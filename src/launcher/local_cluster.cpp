@@ -19,17 +19,23 @@ constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(20);
 /// All nodes share one disk, which is faster if the leaders rarely sync: journal/shared-disk.md.
 constexpr std::chrono::milliseconds kSharedDiskSyncInterval(20);
 
+/// Such a node has started, and its next step is the operator's.
+constexpr const char* kAwaitingRole = "awaiting_recovery";
+
 /// Returns a node that is still starting, or one whose shard has no leader.
 std::optional<NodeId> find_unready_node(const std::vector<NodeReport>& reports,
                                         const config::ClusterConfig& config) {
   for (const NodeReport& report : reports) {
-    constexpr std::array kReadyRoles{"leader", "follower", "learner", "nonmember"};
+    constexpr std::array kReadyRoles{"leader", "follower", "learner", "nonmember", kAwaitingRole};
     if (std::ranges::count(kReadyRoles, report.get_role()) == 0) {
       return report.node;
     }
   }
   for (const ShardId shard : config.list_shards()) {
-    if (!find_reported_leader(reports, shard)) {
+    const auto awaits_recovery = [&](const NodeReport& report) {
+      return report.node.get_shard() == shard && report.get_role() == kAwaitingRole;
+    };
+    if (!find_reported_leader(reports, shard) && std::ranges::none_of(reports, awaits_recovery)) {
       return make_node_id(shard, *config.get_replicas(shard).begin());
     }
   }

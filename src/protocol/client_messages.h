@@ -85,7 +85,8 @@ struct LeaderInfo {
   WallTime steady_time;
   /// The latest compiled version. A client that knew a newer one would wait for its compilation.
   program::CatalogVersion catalog_version = 0;
-  /// Set if the Hello was rejected.
+  /// Set if the Hello was rejected. With Reason::kSiteUnreachable it was accepted, but the shard
+  /// awaits its recovery: this leader refuses or ignores all but an administrator's requests.
   std::optional<Error> error;
   /// A request to commit with less time left cannot succeed, and a failover could delay its answer
   /// beyond kAnswerGrace. The client does not send it.
@@ -317,7 +318,8 @@ struct ChangeRecord {
   Timestamp timestamp{};
   WallTime deadline;
   bool is_delete = false;
-  /// A program::EncodedRow.
+  /// A program::EncodedRow. From cluster version 8 on, one byte with the transaction's criticality
+  /// follows it, which earlier clients do not read.
   ByteView row;
 };
 
@@ -337,6 +339,16 @@ struct Subscribe {
   program::CatalogVersion catalog_version = 0;
   bool is_cursor_open = false;
 };
+
+/// StreamBatch::hidden_count in the answer to the opening of a cursor. At a site with several
+/// shards, a new cursor is unconfirmed until its first UpdateCursor.
+struct CursorState {
+  enum : std::uint8_t { kConfirmed, kCreatedByThisRequest, kUnconfirmed };
+};
+
+/// A role of this name exists while `firmdb restore` runs. Restored rows are no new changes, so
+/// sites then have no cursors and no subscriptions of the change stream.
+inline constexpr std::string_view kRestoreMarkerRole = "firmdb_restore_in_progress";
 
 /// Answered by Acknowledgement once the change is replicated.
 struct UpdateCursor {

@@ -121,6 +121,7 @@ class Node {
             .random_seed = std::uniform_int_distribution<std::uint64_t>()(entropy),
             .should_clear_rollback = settings.should_clear_rollback,
             .accepts_unverified_files = settings.accepts_unverified_files,
+            .is_new_cluster = settings.is_new_cluster,
             .is_added_at_upgrade = settings.is_added_at_upgrade,
             .boot_id = read_boot_id(),
             .extend_status = [this](protocol::StatusReply& status) {

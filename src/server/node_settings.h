@@ -22,6 +22,7 @@ struct NodeSettings {
   /// See shard::ShardOptions.
   bool should_clear_rollback = false;
   bool accepts_unverified_files = false;
+  bool is_new_cluster = false;
   bool is_added_at_upgrade = false;
 };
 

@@ -126,7 +126,7 @@ participant::SystemScan::Generator make_cursor_generator(const TableSource& sour
                  cursor.role,
                  to_text(cursor.is_outcomes ? "outcomes" : "changes"),
                  to_bigint(cursor.next_sequence - origin),
-                 to_timestamp(cursor.acknowledged_at),
+                 to_timestamp(is_unconfirmed(cursor) ? std::nullopt : cursor.acknowledged_at),
                  to_bigint(lag.record_count),
                  lag.age,
                  to_bigint(lag.missed_count),

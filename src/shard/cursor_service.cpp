@@ -37,6 +37,17 @@ bool has_restore_gap(const state::ShardState& state, const state::Cursor& cursor
          cursor.next_sequence > 0;
 }
 
+/// The state::Cursor::acknowledged_at of a cursor that `request` creates and has yet to confirm.
+WallTime make_creation_token(const Caller& caller, const protocol::Subscribe& request) {
+  return WallTime(Duration((caller.client_id + request.request_id) % kCreationTokenCount));
+}
+
+std::uint64_t get_cursor_state(const state::Cursor& cursor, WallTime creation_token) {
+  return !is_unconfirmed(cursor)                    ? protocol::CursorState::kConfirmed
+         : cursor.acknowledged_at == creation_token ? protocol::CursorState::kCreatedByThisRequest
+                                                    : protocol::CursorState::kUnconfirmed;
+}
+
 }  // namespace
 
 CursorService::CursorService(site::LeaderContext& context, ClientLink& link,
@@ -53,6 +64,15 @@ CursorService::CursorService(site::LeaderContext& context, ClientLink& link,
 }
 
 void CursorService::adopt_catalog(const program::Catalog& catalog) {
+  if (check_restore_finished(catalog, context_.state)) {
+    absl::erase_if(cursors_, [&](const auto& entry) {
+      if (!entry.second.is_outcomes) {
+        filters_.erase(entry.first);
+        context_.log.append_record(state::CursorRecord{entry.first});
+      }
+      return !entry.second.is_outcomes;
+    });
+  }
   for (auto& [name, filter] : filters_) {
     if (add_table_ids(catalog, filter)) {
       context_.log.append_record(state::CursorTablesRecord{name, filter});
@@ -113,7 +133,8 @@ CursorService::ServedRequests& CursorService::use_served_requests(const Caller& 
 Handling CursorService::handle_open(const Caller& caller, const protocol::Subscribe& request) {
   const state::RecordRing& stream = get_stream(context_.state, request.kind);
   if (!stream.is_numbered() ||
-      (caller.catalog->source.version < request.catalog_version && check_tables(caller, request))) {
+      (caller.refusal == nullptr && caller.catalog->source.version < request.catalog_version &&
+       check_tables(caller, request))) {
     return Handling::kDeferred;
   }
   Result<std::uint64_t> position = open_cursor(caller, request);
@@ -121,12 +142,15 @@ Handling CursorService::handle_open(const Caller& caller, const protocol::Subscr
     send_confirmed_reply(context_.log, link_, caller.peer,
                          protocol::Acknowledgement{request.request_id, std::move(*error)});
   } else {
-    const bool has_gap = has_restore_gap(context_.state, cursors_.at(request.cursor));
+    const state::Cursor& cursor = cursors_.at(request.cursor);
+    const bool has_gap = has_restore_gap(context_.state, cursor);
     send_confirmed_reply(context_.log, link_, caller.peer,
                          protocol::StreamBatch{.request_id = request.request_id,
                                                .first_sequence = std::get<0>(position),
                                                .missed_count = has_gap ? 1U : 0U,
-                                               .origin = stream.get_origin()});
+                                               .origin = stream.get_origin(),
+                                               .hidden_count = get_cursor_state(
+                                                   cursor, make_creation_token(caller, request))});
   }
   return Handling::kDone;
 }
@@ -139,6 +163,10 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
     return caller.make_denial("subscribe");
   }
   if (auto error = check_name(name)) {
+    return std::move(*error);
+  }
+  if (auto error =
+          is_outcomes ? std::nullopt : check_restore_finished(*caller.catalog, context_.state)) {
     return std::move(*error);
   }
   if (auto error = check_tables(caller, request)) {
@@ -173,7 +201,11 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
                  fmt::format("cursor \"{}\" was dropped while the subscription started", name)};
   }
   if (const auto* sequence = std::get_if<std::uint64_t>(&start)) {
-    const state::Cursor& cursor = cursors_[name] = {caller.role.name, is_outcomes, *sequence};
+    state::Cursor& cursor = cursors_[name] = {caller.role.name, is_outcomes, *sequence};
+    // Invariant: a cursor that only some shards had starts with a gap. After a restore, each does.
+    if (has_siblings() && !has_restore_gap(context_.state, cursor)) {
+      cursor.acknowledged_at = make_creation_token(caller, request);
+    }
     context_.log.append_record(state::CursorRecord{name, cursor});
     set_tables(caller, request);
   }
@@ -188,7 +220,7 @@ void CursorService::handle_update(const Caller& caller, const protocol::UpdateCu
 
 std::optional<Error> CursorService::update_cursor(const Caller& caller,
                                                   const protocol::UpdateCursor& request) {
-  if (auto error = check_name(request.name)) {
+  if (auto error = caller.refusal != nullptr ? *caller.refusal : check_name(request.name)) {
     return error;
   }
   auto& served = use_served_requests(caller).updates;
@@ -225,7 +257,7 @@ std::optional<Error> CursorService::acknowledge_sequence(const Caller& caller,
   }
   const state::RecordRing& stream = get_stream(context_.state, cursor);
   const bool is_restored = context_.state.outcomes.max_restored_deadline != WallTime();
-  if (sequence + (is_restored ? 1 : 0) < stream.get_origin() ||
+  if (sequence + (is_restored || has_siblings() ? 1 : 0) < stream.get_origin() ||
       sequence >= stream.get_end_sequence()) {
     return Error{
         Reason::kInvalidRequest,
@@ -235,6 +267,9 @@ std::optional<Error> CursorService::acknowledge_sequence(const Caller& caller,
   if (sequence >= cursor.next_sequence || has_restore_gap(context_.state, cursor)) {
     cursor.next_sequence = std::max(cursor.next_sequence, sequence + 1);
     cursor.acknowledged_at = context_.node.now.wall;
+    context_.log.append_record(state::CursorRecord{name, cursor});
+  } else if (is_unconfirmed(cursor)) {
+    cursor.acknowledged_at.reset();
     context_.log.append_record(state::CursorRecord{name, cursor});
   }
   return std::nullopt;

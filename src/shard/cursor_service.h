@@ -32,6 +32,9 @@ class CursorService {
     MonotonicTime used_at;
   };
 
+  [[nodiscard]] bool has_siblings() const {
+    return context_.node.topology.get_shard_count(context_.get_site()) > 1;
+  }
   /// Also forgets the clients of whose requests no copy can remain.
   ServedRequests& use_served_requests(const Caller& caller);
   Result<std::uint64_t> open_cursor(const Caller& caller, const protocol::Subscribe& request);

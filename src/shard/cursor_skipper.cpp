@@ -15,8 +15,12 @@ constexpr Duration kPollInterval = 500us;
 
 MonotonicTime CursorSkipper::poll() {
   const MonotonicTime now = context_.node.now.monotonic;
-  if (now < next_poll_at_) {
+  if (now < next_poll_at_ && (is_in_pass_ || !has_retention_pressure())) {
     return next_poll_at_;
+  }
+  for (const bool is_outcomes : {false, true}) {
+    examined_ends_[is_outcomes ? 1 : 0] =
+        context_.state.get_held(is_outcomes).get_range().end_sequence;
   }
   next_poll_at_ = now + kPassInterval;
   // A catalog that is still being compiled may grant more.
@@ -32,6 +36,15 @@ MonotonicTime CursorSkipper::poll() {
     next_poll_at_ = now + kPollInterval;
   }
   return next_poll_at_;
+}
+
+bool CursorSkipper::has_retention_pressure() const {
+  return std::ranges::any_of(std::array{false, true}, [&](bool is_outcomes) {
+    const state::HeldRecords& held = context_.state.get_held(is_outcomes);
+    return held.get_records().get_totals().byte_count >
+               context_.state.cursor_policy.max_bytes / 2 &&
+           held.get_range().end_sequence != examined_ends_[is_outcomes ? 1 : 0];
+  });
 }
 
 bool CursorSkipper::advance_cursors() {

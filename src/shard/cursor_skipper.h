@@ -35,6 +35,9 @@ class CursorSkipper {
     absl::flat_hash_map<Bytes, std::uint64_t> newest_sequences;
   };
 
+  /// True if a stream holds new records and over half of its limit. A pass then starts early, so
+  /// that records which no cursor follows do not displace the others.
+  [[nodiscard]] bool has_retention_pressure() const;
   void start_pass();
   /// These four return false if `budget_` ran out.
   bool advance_cursors();
@@ -52,6 +55,8 @@ class CursorSkipper {
   CursorReleaser releaser_;
   /// By state::Cursor::is_outcomes.
   std::array<Window, 2> windows_;
+  /// The same, for state::HeldRange::end_sequence at the last step of a pass.
+  std::array<std::uint64_t, 2> examined_ends_{};
   bool is_in_pass_ = false;
   /// The cursor at which the current pass continues; nullopt after the last one.
   std::optional<std::string> next_name_;

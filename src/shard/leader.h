@@ -68,6 +68,7 @@ class Leader final : public state::StateObserver {
     streams_.remove_peer(peer);
     acting_subscribers_.erase(peer);
   }
+  void remove_subscriptions() { streams_.remove_subscriptions(); }
   bool has_transaction(const TransactionId& id) {
     return coordinator_.find_transaction(id) != nullptr;
   }

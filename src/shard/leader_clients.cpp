@@ -64,6 +64,13 @@ std::size_t scale_bound(std::size_t bound, const protocol::Request& request) {
          (execute != nullptr ? bound / 8 * std::min(execute->criticality, kMaxCriticality) : 0);
 }
 
+/// A shard that needs a recovery ignores the others, as one without a leader does.
+bool needs_refusal_by_service(const protocol::Request& request) {
+  return !std::holds_alternative<protocol::Publish>(request) &&
+         !std::holds_alternative<protocol::GetCatalog>(request) &&
+         !std::holds_alternative<protocol::Scan>(request);
+}
+
 }  // namespace
 
 void Leader::adopt_compiled_catalog() {
@@ -94,11 +101,22 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
     return Handling::kDeferred;
   }
   static const program::Role kUnknownRole;
-  const std::optional<Error> refusal =
-      predecessor_check_.find_refusal(context_.state, context_.node.get_site_count());
-  // Invariant: no later copy of a refused request takes effect, as after any other denial.
-  const bool is_refused = refusal && (std::holds_alternative<protocol::Execute>(request) ||
-                                      std::holds_alternative<protocol::Define>(request));
+  const std::optional<Error>& refusal = predecessor_check_.get_refusal();
+  if (refusal) [[unlikely]] {
+    if (const auto* scan = std::get_if<protocol::Scan>(&request)) {
+      link_.send_reply(peer, protocol::ScanReply{.request_id = scan->request_id, .error = refusal});
+    }
+    if (!needs_refusal_by_service(request)) {
+      return Handling::kDone;
+    }
+  } else if (std::holds_alternative<protocol::Define>(request) &&
+             predecessor_check_.is_pending(context_.state)) {
+    return Handling::kDeferred;
+  }
+  // Invariant: no later copy of a refused request takes effect, as after any other denial. The two
+  // exempt requests report the loss of the disks.
+  const bool is_refused = refusal && !std::holds_alternative<protocol::GetOutcome>(request) &&
+                          !std::holds_alternative<protocol::DescribeSnapshot>(request);
   const program::Role* defined_role = is_refused ? nullptr : login.find_role(*catalog_);
   const Caller caller{peer, catalog_, defined_role != nullptr ? *defined_role : kUnknownRole,
                       login.client_id, refusal ? &*refusal : nullptr};
@@ -137,7 +155,16 @@ Handling Leader::dispatch_request(PeerId peer, const Login& login, protocol::Req
 void Leader::handle_client_request(PeerId peer, const Login& login, protocol::Request& request,
                                    std::size_t byte_count) {
   if (const auto* hello = std::get_if<protocol::Hello>(&request)) {
-    report_history_loss(context_, link_, peer, *hello);
+    // A client that forgot its tables for a shard that awaits its recovery could not publish to the
+    // healthy ones. Until the report, it finds no leader here.
+    const auto may_be_new = [&] {
+      return !predecessor_check_.is_pending(context_.state) &&
+             !catalog_service_.get_quorum().find_refusal();
+    };
+    if (!predecessor_check_.get_refusal() && !recovery_.is_loading() &&
+        (context_.state.catalog.get_version() != 0 || may_be_new())) {
+      report_history_loss(context_, link_, peer, *hello);
+    }
     streams_.record_hello(peer);
   } else if (dispatch_request(peer, login, request) == Handling::kDeferred &&
              deferred_requests_.size() < scale_bound(kMaxDeferredRequests, request) &&

@@ -31,6 +31,15 @@ void NewClusterQuorum::add_joined_sites(std::span<const SiteId> sites) {
 // Invariant: empty sites that a recovery can replace without --force-minority accept no definition,
 // because they are fewer than half of the sites.
 std::optional<Error> NewClusterQuorum::find_refusal() const {
+  for (const ShardId shard : context_.node.topology.list_site_shards(context_.get_site())) {
+    if (context_.state.incarnations.get_incarnation(shard) == 0) {
+      return Error{Reason::kSiteUnreachable,
+                   fmt::format("the definitions were not applied: a cluster's first ones need all "
+                               "shards of site {}, and shard {} has not answered. Start it, or run "
+                               "`firmdb site recover` if this shard has lost its disks",
+                               context_.get_site(), shard)};
+    }
+  }
   absl::btree_set<SiteId> sites = list_agreeing_sites(context_.state);
   sites.insert(reported_sites_.begin(), reported_sites_.end());
   if (sites.size() >= get_quorum_size()) {

@@ -17,7 +17,8 @@ class NewClusterQuorum {
   [[nodiscard]] std::vector<SiteId> list_joined_sites() const;
   /// `sites` are from an accepted heartbeat.
   void add_joined_sites(std::span<const SiteId> sites);
-  /// Returns the error for the first definitions while fewer than half of the sites have joined.
+  /// Returns the error for the first definitions while a sibling has not joined, or fewer than
+  /// half of the sites have.
   [[nodiscard]] std::optional<Error> find_refusal() const;
   /// The version for the first definitions: the build's latest, unless a connected node lacks it.
   [[nodiscard]] ClusterVersion select_version() const;

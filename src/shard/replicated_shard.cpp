@@ -42,6 +42,7 @@ ReplicatedShard::ReplicatedShard(ShardOptions options, Network& network,
       state_(std::make_unique<state::ShardState>(node_.id.get_shard(), node_.options)),
       versions_(node_, log_store, options.versions),
       extension_(std::move(options.extension)),
+      predecessor_check_(node_, options.is_new_cluster),
       programs_(background, options.compiler, node_.now),
       clients_(options.hello_interval_per_client),
       replica_(node_.id, node_.get_own_topology().get_replicas(), make_replica_options(options),
@@ -159,7 +160,7 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (state_->history.rollback) {
     return true;
   }
-  predecessor_check_.observe_message(*state_, sender.get_shard(), envelope->receiver_incarnation);
+  predecessor_check_.observe_message(*state_, sender.get_shard(), *envelope);
   if (handle_later_generation(sender.get_shard(), *envelope)) [[unlikely]] {
     return true;
   }
@@ -182,6 +183,10 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
   if (leader_) {
     record_identities(sender.get_shard(), *envelope);
   }
+  // Also a shard that never knew the predecessor finds this one unreachable.
+  if (leader_ && predecessor_check_.get_refusal()) [[unlikely]] {
+    return true;
+  }
   bool is_for_leader = router_.observe_envelope(sender, *envelope);
   if (const auto* relayed = std::get_if<site::Relayed>(&envelope->message)) {
     const NodeId source = relayed->source;
@@ -195,7 +200,8 @@ bool ReplicatedShard::handle_site_message(NodeId sender, ByteView message) {
       record_identities(sender.get_shard(), *envelope);
     }
   }
-  if (state_->recovery.fence_count != 0 && is_excluded_by_recovery(envelope->message)) {
+  if (predecessor_check_.is_pending(*state_) ||
+      (state_->recovery.fence_count != 0 && is_excluded_by_recovery(envelope->message))) {
     return true;
   }
   if (is_for_leader) {
@@ -289,6 +295,7 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
   programs_.compile_catalog(state_->catalog);
   complete_topology();
   check_majority_restart();
+  predecessor_check_.update_refusal(*state_);
   link_checker_.record_poll();
   for (const PeerId peer : forwarder_.remove_idle_connections(now.monotonic)) {
     on_disconnect(peer, now);
@@ -327,6 +334,7 @@ MonotonicTime ReplicatedShard::poll_components(Instant now) {
   if (announced_writer_ != state_->catalog.get_head().writer) [[unlikely]] {
     announce_term();
   }
+  announce_outage();
   if (upgrade_branch_ != 0) [[unlikely]] {
     record_upgrade_branch();
   }

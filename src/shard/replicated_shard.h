@@ -48,7 +48,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
  private:
   /// What precedes the creation of `leader_` in a term whose first entry is applied.
   struct Takeover {
-    /// The neighbors that have sent no echo.
+    /// The neighbors and siblings that have sent no echo.
     std::vector<ShardId> awaited_shards;
     MonotonicTime echo_deadline;
     MonotonicTime next_request_at;
@@ -122,6 +122,11 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool handle_later_generation(ShardId sender, const site::Envelope& envelope);
   /// True if a recovery requires that `message` has no effect.
   [[nodiscard]] bool is_excluded_by_recovery(const site::Message& message) const;
+  /// Returns why the shard counts as having no leader, if this replica leads it while it needs
+  /// `firmdb site recover` or is being recovered.
+  [[nodiscard]] std::optional<Error> find_outage() const;
+  /// Tells the clients when find_outage() changes. Requires `leader_`.
+  void announce_outage();
   void handle_recovery_step(PeerId peer, const Login& login, const protocol::RecoveryStep& step);
 
   // shard_takeover.cpp
@@ -234,6 +239,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// The latest term that the connected clients were told of.
   state::Term announced_term_{};
   program::CatalogWriter announced_writer_;
+  bool has_announced_outage_ = false;
   /// The term of announce_election(), until this replica serves.
   std::optional<state::Term> elected_term_;
   /// The clients' messages that arrived while is_awaiting_first_commit(), and their total size.

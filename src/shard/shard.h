@@ -36,6 +36,8 @@ struct ShardOptions {
   bool should_clear_rollback = false;
   /// A site on new or copied files serves although a neighbor has not confirmed them.
   bool accepts_unverified_files = false;
+  /// A majority of the sites takes first definitions, although others know their predecessors.
+  bool is_new_cluster = false;
   /// An empty site takes the incarnation that sites of data format 2 expect after their upgrade.
   bool is_added_at_upgrade = false;
   /// Equal for processes whose monotonic clocks have the same origin. Empty if it is unknown.

@@ -183,6 +183,7 @@ protocol::LeaderInfo ReplicatedShard::make_leader_info(protocol::ClientRank rank
   return {.is_leader = (is_leader() && !is_rollback_suspected_) || is_early,
           .steady_time = node_.get_steady_time(),
           .catalog_version = catalogs.has_reached(0) ? catalogs.get_latest()->source.version : 0,
+          .error = find_outage(),
           .min_timeout = txn::estimate_min_timeout(node_, router_),
           .step_offset = is_early ? state_->clock.step_offset : node_.steps.get_offset(),
           .layout = configured_layout_,
@@ -213,7 +214,9 @@ void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hel
 
   protocol::LeaderInfo reply = make_leader_info(error ? 0 : login.rank);
   reply.hello_sent_at = hello.sent_at;
-  reply.error = std::move(error);
+  if (error) {
+    reply.error = std::move(error);
+  }
   if (leader_ && !is_rollback_suspected_) {
     if (lacks_history(*state_, hello.history)) {
       reply.is_leader = false;

@@ -91,6 +91,29 @@ bool ReplicatedShard::is_excluded_by_recovery(const site::Message& message) cons
          is_orphaned(*state_, resolve->resolution.block);
 }
 
+std::optional<Error> ReplicatedShard::find_outage() const {
+  if (!leader_) {
+    return std::nullopt;
+  }
+  if (leader_->get_recovery().is_loading()) [[unlikely]] {
+    return Error{Reason::kSiteUnreachable,
+                 fmt::format("site {} is being recovered, and does not serve until `firmdb site "
+                             "recover` has finished",
+                             state_->shard)};
+  }
+  return predecessor_check_.get_refusal();
+}
+
+void ReplicatedShard::announce_outage() {
+  const bool has_outage = leader_->get_recovery().is_loading() || predecessor_check_.get_refusal();
+  if (std::exchange(has_announced_outage_, has_outage) != has_outage) [[unlikely]] {
+    if (has_outage) {
+      leader_->remove_subscriptions();
+    }
+    announce_term();
+  }
+}
+
 void ReplicatedShard::handle_recovery_step(PeerId peer, const Login& login,
                                            const protocol::RecoveryStep& step) {
   const auto refuse = [&](Reason reason, std::string message) {

@@ -108,8 +108,14 @@ protocol::StatusReply ReplicatedShard::get_status() const {
                                .membership = describe_membership(replica),
                                .layout_digest = configured_layout_.digest,
                                .catalog_site = state_->catalog.get_head().writer.site};
+  if (find_outage()) {
+    status.role = "awaiting_recovery";
+  }
   describe_exclusion(*state_, status);
   describe_predecessor_call(status.warnings);
+  if (const auto& refusal = predecessor_check_.get_refusal(); refusal && (leader_ || takeover_)) {
+    status.warnings.push_back(refusal->message);
+  }
   if (takeover_) {
     takeover_->append_warnings(node_.id.get_shard(), status.warnings);
   }

@@ -87,6 +87,8 @@ void ReplicatedShard::on_leadership_gained(state::Term /*term*/) {
   takeover_ = Takeover{.echo_deadline = node_.now.monotonic + kEchoTimeout};
   if (state_->history.is_run_unverified) {
     takeover_->awaited_shards = node_.get_own_topology().neighbors;
+    std::ranges::remove_copy(node_.topology.list_site_shards(node_.id.site),
+                             std::back_inserter(takeover_->awaited_shards), node_.id.get_shard());
     takeover_->has_unverified_files =
         !state_->history.branch.is_confirmed ||
         (state_->clock.horizon != WallTime() && replica_.has_unverified_majority());
@@ -203,6 +205,8 @@ void ReplicatedShard::create_leader() {
   node_.steps.adopt_forward_offset(state_->clock.forward_offset);
   node_.metrics.increment(site::Counter::kLeaderships);
   router_.set_own_term(term);
+  predecessor_check_.update_refusal(*state_);
+  predecessor_check_.start_timeout();
   leader_ = std::make_unique<Leader>(LeaderDependencies{node_, *state_, router_, replica_,
                                                         programs_, background_, predecessor_check_},
                                      term);
@@ -236,7 +240,9 @@ void ReplicatedShard::create_leader() {
     clients_.visit_logins([this](const Login& login) { check_client_history(login); });
   }
   for (site::FailoverBuffer::Entry& entry : failover_buffer_.take_entries(node_.now.monotonic)) {
-    leader_->handle_buffered_message(std::move(entry));
+    if (!predecessor_check_.get_refusal()) {
+      leader_->handle_buffered_message(std::move(entry));
+    }
   }
   announce_term();
 }

@@ -78,6 +78,21 @@ state::StreamOriginRecord draw_origins(ShardId shard, WallTime time) {
   return {draw_origin(), draw_origin()};
 }
 
+std::optional<Error> check_restore_finished(const program::Catalog& catalog,
+                                            const state::ShardState& state) {
+  // A restore marks the sites before it sends its first definitions.
+  const bool awaits_definitions = catalog.source.version == 0 &&
+                                  state.outcomes.max_restored_deadline != WallTime() &&
+                                  state.recovery.disk_incarnation == 0;
+  if (!awaits_definitions && catalog.find_role(protocol::kRestoreMarkerRole) == nullptr) {
+    return std::nullopt;
+  }
+  return Error{Reason::kSiteUnreachable,
+               fmt::format("site {} is being restored: follow its changes once `firmdb restore` "
+                           "has finished",
+                           get_site(state.shard))};
+}
+
 Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,
                                              const protocol::Subscribe& request) {
   const std::uint64_t sequence = request.start_sequence == 0

@@ -20,11 +20,23 @@ inline const state::RecordRing& get_stream(const state::ShardState& state,
   return get_stream(state, get_stream_kind(cursor));
 }
 
+/// A state::Cursor::acknowledged_at below this many microseconds is no time, but identifies the
+/// request that has created the cursor.
+inline constexpr std::uint64_t kCreationTokenCount = std::uint64_t{1} << 32U;
+
+/// The shard has created `cursor`, and no client has yet found it at all shards of the site.
+inline bool is_unconfirmed(const state::Cursor& cursor) {
+  return cursor.acknowledged_at &&
+         *cursor.acknowledged_at < WallTime(Duration(kCreationTokenCount));
+}
+
 enum class Access : std::uint8_t {
   kVisible,
   kHidden,
   /// Another site can write before this one has the catalog that says who may read the record.
   kUnknown,
+  /// The record is of a table that the subscriber names, but may not read. It is reported as a gap.
+  kDenied,
 };
 
 /// Requires that the stream `kind` of `state` retains the record `sequence`.
@@ -38,6 +50,10 @@ Access get_access(const program::Role& role, const program::Catalog& catalog,
 Access get_subject_access(const program::Role& role, const program::Catalog& catalog,
                           const state::ShardState& state, protocol::StreamKind kind,
                           ByteView subject, std::uint64_t sequence);
+
+/// Returns the error for a cursor or a subscription of the change stream during a restore.
+std::optional<Error> check_restore_finished(const program::Catalog& catalog,
+                                            const state::ShardState& state);
 
 /// Returns the sequence number that `request.start_sequence` stands for, if `stream` has it.
 Result<std::uint64_t> resolve_start_sequence(const state::RecordRing& stream,

@@ -73,6 +73,8 @@ Handling StreamService::handle_subscribe(const Caller& caller, const protocol::S
   } else if (is_full()) {
     error = {Reason::kLimitExceeded,
              fmt::format("the site already has {} subscriptions", kMaxSubscriptions)};
+  } else if (request.kind == protocol::StreamKind::kChanges) {
+    error = check_restore_finished(*caller.catalog, context_.state);
   }
   if (error) {
     link_.send_reply(caller.peer, protocol::Acknowledgement{request.request_id, std::move(error)});
@@ -196,7 +198,16 @@ std::size_t StreamService::fill_batch(Subscription& subscription, std::size_t ma
     }
     const Access access = record.bytes.empty() ? Access::kHidden : view.get_access(record);
     subscription.awaits_catalog = access == Access::kUnknown;
-    if (!subscription.awaits_catalog) {
+    if (access == Access::kDenied) {
+      if (!batch_.records.empty() || subscription.hidden_count > 0) {
+        // A gap starts its batch, and would count the hidden records before it.
+        subscription.heartbeat_at = {};
+        break;
+      }
+      ++batch_.missed_count;
+      batch_.first_sequence = ++sequence;
+      byte_count += record.bytes.size();
+    } else if (!subscription.awaits_catalog) {
       batch_.records.push_back(access == Access::kVisible ? record.bytes : ByteView());
       byte_count += std::max<std::size_t>(record.bytes.size(), 1);
       ++sequence;
@@ -226,20 +237,25 @@ std::size_t StreamService::send_batch(const SubscriptionKey& key, Subscription& 
   return byte_count;
 }
 
-void StreamService::end_subscriptions_of_dropped_roles() {
+void StreamService::end_void_subscriptions() {
   const program::Catalog& catalog = *catalogs_.get_latest();
   if (std::exchange(checked_version_, catalog.source.version) == catalog.source.version) {
     return;
   }
+  const std::optional<Error> restore_error = check_restore_finished(catalog, context_.state);
   absl::erase_if(subscriptions_, [&](const auto& entry) {
     const auto& [key, subscription] = entry;
-    if (catalog.find_role(subscription.role) != nullptr) {
-      return false;
+    std::optional<Error> error;
+    if (catalog.find_role(subscription.role) == nullptr) {
+      error = {Reason::kPermissionDenied,
+               fmt::format("role \"{}\" was dropped", subscription.role)};
+    } else if (subscription.kind == protocol::StreamKind::kChanges) {
+      error = restore_error;
     }
-    const Error error{Reason::kPermissionDenied,
-                      fmt::format("role \"{}\" was dropped", subscription.role)};
-    link_.send_reply(key.first, protocol::Acknowledgement{key.second, error});
-    return true;
+    if (error) {
+      link_.send_reply(key.first, protocol::Acknowledgement{key.second, error});
+    }
+    return error.has_value();
   });
 }
 
@@ -247,7 +263,7 @@ MonotonicTime StreamService::poll() {
   if (subscriptions_.empty()) {
     return MonotonicTime::max();
   }
-  end_subscriptions_of_dropped_roles();
+  end_void_subscriptions();
   const MonotonicTime now = context_.node.now.monotonic;
   if (const MonotonicTime send_at = pacer_.compute_send_time(); send_at > now && !is_round_open_) {
     return send_at;

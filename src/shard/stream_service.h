@@ -20,6 +20,7 @@ class StreamService {
   void remove_subscription(PeerId peer, protocol::RequestId id) {
     subscriptions_.erase({peer, id});
   }
+  void remove_subscriptions() { subscriptions_.clear(); }
   void remove_peer(PeerId peer);
   /// Call it for each Hello, which shows that the process of `peer` runs.
   void record_hello(PeerId peer);
@@ -55,7 +56,8 @@ class StreamService {
   /// Call it at the limit. Removes the subscribers that have stopped, and returns false while it is
   /// open whether another one has.
   bool remove_silent_peers();
-  void end_subscriptions_of_dropped_roles();
+  /// Ends those of dropped roles, and those of the change stream at the start of a restore.
+  void end_void_subscriptions();
   /// Call it when a subscriber asks again. Its batches may be starving behind its answers. The
   /// subscriptions of one peer take turns.
   void grant_repair(PeerId peer, Subscription& subscription) const;

@@ -59,8 +59,10 @@ Access StreamView::get_access(ByteView subject, std::uint64_t sequence) const {
       return table >= catalog_.source.next_id ? Access::kUnknown : Access::kHidden;
     }
   }
-  return role_ == nullptr ? Access::kVisible
-                          : get_subject_access(*role_, catalog_, state_, kind_, subject, sequence);
+  const Access access =
+      role_ == nullptr ? Access::kVisible
+                       : get_subject_access(*role_, catalog_, state_, kind_, subject, sequence);
+  return has_filter_ && access == Access::kHidden ? Access::kDenied : access;
 }
 
 Access StreamView::get_access(state::NumberedRecord record) const {

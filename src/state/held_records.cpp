@@ -13,7 +13,8 @@ constexpr std::uint64_t kEvictionStepBytes = 4096;
 }  // namespace
 
 void HeldRecords::add_block(const RecordBlock& block, std::uint64_t first_sequence,
-                            std::uint64_t max_bytes, const KeyWriter& write_key) {
+                            std::uint64_t max_bytes, const KeyWriter& write_key,
+                            const KeyFilter& is_followed) {
   if (range_.end_sequence != block.first_sequence) {
     range_.start_sequence = block.first_sequence;
   }
@@ -37,7 +38,7 @@ void HeldRecords::add_block(const RecordBlock& block, std::uint64_t first_sequen
     run.push_back(record);
   }
   add_run(run_key, run, first_sequence);
-  evict_records(max_bytes);
+  evict_records(max_bytes, is_followed);
   if (records_.get_groups().size() > kMaxGroupCount) {
     erase_empty_groups();
   }
@@ -55,20 +56,30 @@ void HeldRecords::add_run(ByteView key, std::span<const NumberedRecord> records,
   }
 }
 
-void HeldRecords::evict_records(std::uint64_t max_bytes) {
-  while (records_.get_totals().byte_count > max_bytes) {
-    const RecordGroup& group = *records_.find_eviction_victim();
-    const std::uint64_t step_bytes =
-        std::min(records_.get_totals().byte_count - max_bytes, kEvictionStepBytes);
-    std::uint64_t end_sequence = 0;
-    std::uint64_t byte_count = 0;
-    for (auto record = group.find_next(0); record && byte_count < step_bytes;
-         record = group.find_next(end_sequence)) {
-      end_sequence = record->sequence + 1;
-      byte_count += record->bytes.size();
+void HeldRecords::evict_records(std::uint64_t max_bytes, const KeyFilter& is_followed) {
+  const RecordTotals& totals = records_.get_totals();
+  for (auto entry = records_.get_groups().begin();
+       is_followed && totals.byte_count > max_bytes && entry != records_.get_groups().end();
+       ++entry) {
+    if (!entry->second.is_empty() && !is_followed(entry->first)) {
+      drop_oldest_records(entry->second, totals.byte_count - max_bytes);
     }
-    records_.drop_records(group.get_head().key, end_sequence);
   }
+  while (totals.byte_count > max_bytes) {
+    drop_oldest_records(*records_.find_eviction_victim(),
+                        std::min(totals.byte_count - max_bytes, kEvictionStepBytes));
+  }
+}
+
+void HeldRecords::drop_oldest_records(const RecordGroup& group, std::uint64_t byte_count) {
+  std::uint64_t end_sequence = 0;
+  std::uint64_t dropped_bytes = 0;
+  for (auto record = group.find_next(0); record && dropped_bytes < byte_count;
+       record = group.find_next(end_sequence)) {
+    end_sequence = record->sequence + 1;
+    dropped_bytes += record->bytes.size();
+  }
+  records_.drop_records(group.get_head().key, end_sequence);
 }
 
 void HeldRecords::erase_empty_groups() {

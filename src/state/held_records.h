@@ -23,11 +23,14 @@ class HeldRecords {
  public:
   /// Writes the key of a record's group.
   using KeyWriter = std::function<void(NumberedRecord, ByteWriter&)>;
+  /// False for the key of a group that no cursor is known to follow.
+  using KeyFilter = std::function<bool(ByteView)>;
 
   /// Holds the records of `block`, which the ring has evicted, from `first_sequence` on. Above
-  /// `max_bytes`, the largest group drops its oldest records.
+  /// `max_bytes`, the groups that fail `is_followed` and then the largest drop their oldest
+  /// records.
   void add_block(const RecordBlock& block, std::uint64_t first_sequence, std::uint64_t max_bytes,
-                 const KeyWriter& write_key);
+                 const KeyWriter& write_key, const KeyFilter& is_followed = nullptr);
   void release_records(ByteView key, std::uint64_t end_sequence) {
     records_.drop_records(key, end_sequence);
   }
@@ -52,7 +55,9 @@ class HeldRecords {
  private:
   /// `records` are consecutive, and belong to the group `key`.
   void add_run(ByteView key, std::span<const NumberedRecord> records, std::uint64_t first_sequence);
-  void evict_records(std::uint64_t max_bytes);
+  void evict_records(std::uint64_t max_bytes, const KeyFilter& is_followed);
+  /// Drops at least `byte_count` bytes of `group`, or all.
+  void drop_oldest_records(const RecordGroup& group, std::uint64_t byte_count);
   void erase_empty_groups();
 
   GroupedRecords records_;

@@ -294,7 +294,10 @@ void VoteStore::append_change(const PendingWrite& write, bool is_delete, ByteVie
   output = store_fixed64(output, static_cast<std::uint64_t>(write.logged->commit_timestamp));
   output = store_fixed64(output, header.read_fixed64());
   output = store_varint(output, is_delete ? 1 : 0);
-  scratch_.set_end(store_raw(store_varint(output, row.size()), row));
+  const bool has_criticality = active_version_ >= kClusterVersion8;
+  output = store_raw(store_varint(output, row.size() + (has_criticality ? 1 : 0)), row);
+  scratch_.set_end(has_criticality ? store_varint(output, write.vote->vote.header.criticality)
+                                   : output);
   changes_.append_record(scratch_.get_view());
   while (changes_.evict_block()) {
   }

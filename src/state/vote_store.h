@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/cluster_version.h"
 #include "state/block_map.h"
 #include "state/record_ring.h"
 #include "state/returned_values.h"
@@ -56,8 +57,9 @@ class VoteStore {
  public:
   using Map = BlockMap<VotedBlock>;
 
-  /// Both references must outlive the store.
-  VoteStore(RowStore& rows, RecordRing& changes) : rows_(rows), changes_(changes) {}
+  /// The references must outlive the store.
+  VoteStore(RowStore& rows, RecordRing& changes, const ClusterVersion& active_version)
+      : rows_(rows), changes_(changes), active_version_(active_version) {}
 
   /// Starts the cache misses of applying an outcome of `id`, and then its writes.
   void prefetch_votes(const BlockId& id) const;
@@ -107,6 +109,7 @@ class VoteStore {
 
   RowStore& rows_;
   RecordRing& changes_;
+  const ClusterVersion& active_version_;
   Map blocks_;
   BlockMap<ReturnedValues> returned_values_;
   std::vector<VotedBlock*> finished_blocks_;

@@ -22,19 +22,20 @@ using ::testing::HasSubstr;
 class Device {
  public:
   explicit Device(const BrokerOptions& broker)
-      : session_(broker, {"breaker/#", "firmdb/#"},
-                 {.on_ready = [this](std::size_t) { is_ready_ = true; },
-                  .on_refused_subscription = [](const std::string&, const char*) {},
-                  .on_message =
-                      [this](std::size_t, const Message& message) {
-                        const Json object = Json::parse(message.payload);
-                        const std::lock_guard lock(mutex_);
-                        events_.push_back(fmt::format("{} {}", object.value("reason", "sent"),
-                                                      object.at("row").at("step").dump()));
-                        sequences_.push_back(std::stoull(object.at("sequence").get<std::string>()));
-                      },
-                  .on_reply = [](int, int) {},
-                  .on_closed = [](const std::string&) {}}) {
+      : session_(
+            broker, {"breaker/#", "firmdb/#"},
+            {.on_ready = [this](std::size_t) { is_ready_ = true; },
+             .on_refused_subscription = [](const std::string&, const char*) {},
+             .on_message =
+                 [this](std::size_t, const Message& message) {
+                   const Json object = Json::parse(message.payload);
+                   const std::lock_guard lock(mutex_);
+                   events_.push_back(fmt::format("{} {}", object.value("reason", "sent"),
+                                                 object.value(Json::json_pointer("/row/step"), 0)));
+                   sequences_.push_back(std::stoull(object.at("sequence").get<std::string>()));
+                 },
+             .on_reply = [](int, int) {},
+             .on_closed = [](const std::string&) {}}) {
     EXPECT_TRUE(wait_until([this] { return is_ready_.load(); }));
   }
 
@@ -301,6 +302,67 @@ TEST_F(MqttConnectorTest, AtASiteWithShardsNumbersCommandsByTheFirstShardAlone) 
       "split", "mqtt",
       make_mapping(absl::StrReplaceAll(kBreakerCommand, {{"\"command\"", "\"split\""}})));
   wait_for_output("split", "command table split has a shard_column");
+}
+
+TEST_F(MqttConnectorTest, ReportsTheCommandsOfDroppedAndRedefinedTables) {
+  start_broker();
+  start_actuator("actuator");
+  programs_.erase("actuator");
+  commit_command(1);
+  const auto replace_table = [&](std::string_view columns) {
+    apply_definitions(fmt::format(
+        "DROP TABLE command; CREATE TABLE command (site integer, {}, PRIMARY KEY (site, breaker)) "
+        "WITH (site_column = site)",
+        columns));
+  };
+  replace_table("breaker text, step integer");
+  start_actuator("actuator");
+  device_->wait_for_event("invalid 0");
+  replace_table("breaker text, step integer, cause text");
+  commit_command(2);
+  device_->wait_for_event("sent 2");
+  replace_table("bay text, breaker text, step integer");
+  commit_statement("INSERT INTO command VALUES (0, '3', '7', 3)");
+  EXPECT_THAT(device_->wait_for_event("invalid 3"),
+              ElementsAre("invalid 0", "sent 2", "invalid 3"));
+}
+
+TEST_F(MqttConnectorTest, CreatesADroppedCursorAgain) {
+  start_broker();
+  start_actuator("actuator");
+  ASSERT_FALSE(BlockingClient(get_client()).drop_cursor(0, "bay"));
+  ASSERT_TRUE(wait_for_integer("SELECT count(*) FROM firmdb_cursors", 1));
+  programs_.erase("actuator");
+  commit_command(1);
+  start_actuator("actuator");
+  EXPECT_THAT(device_->wait_for_event("sent 1"), ElementsAre("sent 1"));
+}
+
+TEST_F(MqttConnectorTest, SendsACriticalCommandBeforeWaitingMinorOnes) {
+  start_broker();
+  programs_.at("broker").send_signal(SIGSTOP);
+  start_connector("actuator", "mqtt", make_mapping(kBreakerCommand + "grace_ms = 600000"));
+  wait_for_output("actuator", "following");
+  const auto commit_step = [&](const std::string& breaker, int step, Criticality criticality) {
+    const TransactionResult result =
+        BlockingClient(get_client())
+            .execute_sql(
+                "INSERT INTO command VALUES (0, $1, $2) "
+                "ON CONFLICT (site, breaker) DO UPDATE SET step = excluded.step",
+                {breaker, step}, {.timeout = kMaxTimeout, .criticality = criticality});
+    ASSERT_EQ(resolve_outcome(result).status, Status::kCommitted);
+  };
+  commit_step("a", 1, 0);
+  commit_step("b", 2, 0);
+  commit_step("b", 3, kMaxCriticality);
+  // Its report shows that the connector has received the earlier commands.
+  commit_step("+", 4, 0);
+  wait_for_output("actuator", R"("reason":"invalid")");
+  programs_.at("actuator").send_signal(SIGSTOP);
+  start_broker();
+  programs_.at("actuator").send_signal(SIGCONT);
+  EXPECT_THAT(device_->wait_for_event("invalid 4"),
+              ElementsAre("sent 2", "sent 3", "sent 1", "invalid 4"));
 }
 
 TEST_F(MqttConnectorTest, ExitsIfTheSiteRefusesTheCursor) {

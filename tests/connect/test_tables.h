@@ -79,7 +79,11 @@ struct MetricsRecorder {
   }
 
   std::string log;
-  Metrics metrics{[this](const std::string& line) { log += line + '\n'; }};
+  bool is_log_full = false;
+  Metrics metrics{[this](const std::string& line) {
+    log += is_log_full ? "" : line + '\n';
+    return !is_log_full;
+  }};
 };
 
 }  // namespace firmdb::connect

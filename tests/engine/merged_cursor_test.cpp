@@ -95,5 +95,28 @@ TEST_F(MergedCursorTest, GapOfOneShardIsReportedUntilItIsAcknowledged) {
   EXPECT_EQ(commands.back().first, end_sequence);
 }
 
+using PositionAcknowledgementTest = MergedCursorTest;
+
+TEST_F(PositionAcknowledgementTest, CoversOnlyItsRecordInAnotherClient) {
+  restart_actuator();
+  StreamPosition position;
+  actuator->invoke(
+      &client::ClientCore::follow_changes, actuator->create_stream_id(),
+      StreamOptions{.cursor = "bay"},
+      StreamHandler<Change>{.on_position = [&](const StreamPosition& next) { position = next; }});
+  run_for(100ms);
+  for (const auto [processed_id, unread_id] : {std::pair(1, 0), std::pair(3, 4)}) {
+    query_rows(0, fmt::format("INSERT INTO command VALUES (0, {})", processed_id));
+    run_for(100ms);
+    const StreamPosition processed_position = position;
+    query_rows(0, fmt::format("INSERT INTO command VALUES (0, {})", unread_id));
+    ClientProcess& successor = connect_client(0, "admin");
+    follow_changes(successor, {.cursor = "bay"});
+    EXPECT_FALSE(successor.run_request<std::optional<Error>>(
+        &client::ClientCore::acknowledge_position, SiteId{0}, "bay", processed_position));
+    EXPECT_EQ(follow_changes(connect_client(0, "admin"), {.cursor = "bay"}).sequences.size(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace firmdb::sim

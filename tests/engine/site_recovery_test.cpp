@@ -203,6 +203,24 @@ TEST_F(SiteRecoveryTest, ClusterThatIsErasedSiteBySiteAcceptsDefinitions) {
   EXPECT_THAT(submit_marker_table(), testing::VariantWith<DefinitionResult>(testing::_));
 }
 
+TEST_F(SiteRecoveryTest, NewClusterBesideASurvivorNeedsTheOperatorsOption) {
+  const auto erase_sites = [&](bool is_new_cluster) {
+    for (SiteId site = 0; site < 3; ++site) {
+      for (Node* node : cluster.list_replicas(site)) {
+        node->get_options().is_new_cluster = is_new_cluster;
+        faults.replace_disk(*node, {}, 200ms);
+      }
+    }
+    run_for(3s);
+    clients[0] = &connect_client(0, "admin");
+  };
+  erase_sites(false);
+  EXPECT_THAT(submit_marker_table(), testing::VariantWith<Error>(testing::_));
+  erase_sites(true);
+  EXPECT_THAT(submit_marker_table(), testing::VariantWith<DefinitionResult>(testing::_));
+  commit_sql(0, "INSERT INTO marker VALUES (0), (1), (2)");
+}
+
 TEST_F(SiteRecoveryTest, ReplicaThatIsOneCommitBehindLosesThatCommit) {
   Node& follower = get_follower(3);
   commit_sql(0, "CALL shed_pair(0, 1)");

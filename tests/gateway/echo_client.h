@@ -94,6 +94,8 @@ class EchoClient : public Client {
   StreamId follow_outcomes(const StreamOptions&, StreamHandler<Outcome>) override { return {}; }
   StreamId follow_changes(const StreamOptions&, StreamHandler<Change>) override { return {}; }
   void cancel_stream(StreamId) override {}
+  void acknowledge_position(SiteId, std::string, StreamPosition,
+                            Callback<std::optional<Error>>) override {}
   void acknowledge_cursor(SiteId, std::string, std::uint64_t,
                           Callback<std::optional<Error>> callback) override {
     callback(Error{});

@@ -157,7 +157,7 @@ class Cluster:
     def find_leader(self, site: int) -> Node:
         for _ in range(50):
             for node, role in self.get_roles().items():
-                if node[0] == site and role == "leader":
+                if node[0] == site and role in ("leader", "awaiting_recovery"):
                     return node
             time.sleep(0.1)
         raise TimeoutError(f"site {site} has no leader")

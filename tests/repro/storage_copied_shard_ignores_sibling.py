@@ -12,6 +12,7 @@ acknowledges a new commit, which is lost when it stops as `rolled_back` and is s
 Control: shard 0-1 keeps its current directory.
 """
 
+import contextlib
 import shutil
 import time
 
@@ -73,7 +74,9 @@ def check_copied_shard(case):
         directory.rename(current)
         copy.rename(directory)
     cluster.start_nodes(SECOND_SHARD)
-    with cluster.connect_client() as client:
+    early_balance, is_acknowledged = None, False
+    # A client cannot connect to a site of which no shard serves.
+    with contextlib.suppress(case.firmdb.SiteUnreachableError), cluster.connect_client() as client:
         early_balance = try_execute_sql(case, client, BALANCE_QUERY, 8)
         is_acknowledged = (
             try_execute_sql(case, client, "INSERT INTO account VALUES (0, 17, 1) ON CONFLICT DO NOTHING", 3) is not None
