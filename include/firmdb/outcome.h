@@ -191,6 +191,9 @@ struct Change {
   std::shared_ptr<const ChangedTable> definition{};
   /// The transaction's; 0 until the cluster has version 8.
   Criticality criticality = 0;
+  /// How far the site's clocks have stepped back since the commit. `deadline` is earlier by as
+  /// much.
+  Duration backward_step{};
 };
 
 /// These return snake_case names, such as "outcome_unknown" and "stale_reading".

@@ -10,8 +10,8 @@ Bytes encode_record(const Outcome& outcome) { return encode_bytes(outcome); }
 /// Omits the definition, which is that of the receiver's catalog version.
 Bytes encode_record(const Change& change) {
   return encode_bytes(protocol::ChangeRecord{0, change.transaction, change.timestamp,
-                                             change.deadline, change.is_delete,
-                                             encode_bytes(change.row)}) +
+                                             change.deadline + change.backward_step,
+                                             change.is_delete, encode_bytes(change.row)}) +
          encode_bytes(change.criticality) + change.table;
 }
 

@@ -42,7 +42,7 @@ void SiteStream::advance_position(ShardIndex index, std::uint64_t end_sequence) 
 
 DeliveryStatus SiteStream::deliver_record(ShardIndex index, std::uint64_t sequence,
                                           ByteView record) {
-  return sink_.deliver_record(record, [&] {
+  return sink_.deliver_record(make_shard_id(site_, index), record, [&] {
     advance_position(index, sequence + 1);
     invoke_if_set(sink_.on_position, position_);
     return next_sequence_ - 1;

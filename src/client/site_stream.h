@@ -13,8 +13,9 @@ namespace firmdb::client {
 
 /// A StreamHandler with the record type erased.
 struct StreamSink {
-  /// Calls `take_sequence` once if it delivers the record.
-  std::function<DeliveryStatus(ByteView record, absl::FunctionRef<std::uint64_t()> take_sequence)>
+  /// Calls `take_sequence` once if it delivers the record, which is from `shard`.
+  std::function<DeliveryStatus(ShardId shard, ByteView record,
+                               absl::FunctionRef<std::uint64_t()> take_sequence)>
       deliver_record;
   std::function<void(std::uint64_t, std::uint64_t)> on_gap;
   std::function<void(std::uint64_t)> on_live;

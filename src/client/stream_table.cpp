@@ -5,13 +5,14 @@
 namespace firmdb::client {
 namespace {
 
-/// `decode` fills a Record from its bytes and returns a DeliveryStatus.
+/// `decode` fills a Record from its shard and bytes, and returns a DeliveryStatus.
 template <typename Record, typename Decode>
 StreamSink make_sink(StreamHandler<Record> handler, Decode decode) {
   auto deliver = [on_record = std::move(handler.on_record), decode](
-                     ByteView bytes, absl::FunctionRef<std::uint64_t()> take_sequence) {
+                     ShardId shard, ByteView bytes,
+                     absl::FunctionRef<std::uint64_t()> take_sequence) {
     Record record;
-    const DeliveryStatus status = decode(bytes, record);
+    const DeliveryStatus status = decode(shard, bytes, record);
     if (status == DeliveryStatus::kDelivered) {
       invoke_if_set(on_record, take_sequence(), std::move(record));
     }
@@ -22,14 +23,26 @@ StreamSink make_sink(StreamHandler<Record> handler, Decode decode) {
           std::move(handler.on_error), std::move(handler.on_position)};
 }
 
-template <typename T>
-DeliveryStatus decode_in_place(ByteView bytes, T& value) {
+DeliveryStatus decode_outcome(ShardId /*shard*/, ByteView bytes, Outcome& outcome) {
   ByteReader reader(bytes);
-  decode_from(reader, value);
+  decode_from(reader, outcome);
   return reader.has_failed() ? DeliveryStatus::kMalformed : DeliveryStatus::kDelivered;
 }
 
-DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteView bytes,
+/// Reads what follows the row of a protocol::ChangeRecord. `step_offset` is the shard's present
+/// one.
+void decode_trailer(ByteReader& reader, Duration step_offset, Change& change) {
+  if (reader.is_at_end()) {
+    return;
+  }
+  change.criticality = std::min(reader.read_byte(), kMaxCriticality);
+  const auto present_offset = static_cast<std::uint64_t>(step_offset.count());
+  const std::uint64_t commit_offset = reader.is_at_end() ? 0 : reader.read_varint();
+  change.backward_step = Duration(present_offset - std::min(commit_offset, present_offset));
+  change.deadline -= change.backward_step;
+}
+
+DeliveryStatus decode_change(Context& context, TableCache& tables, ShardId shard, ByteView bytes,
                              Change& change) {
   const auto record = decode_bytes<protocol::ChangeRecord>(bytes);
   if (!record) {
@@ -38,17 +51,17 @@ DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteV
   const auto table = tables.find_table_name(record->table);
   // Like readings, changes do not wait for another client's DDL.
   if (!table || tables.is_outdated()) {
-    tables.refresh_tables(home);
+    tables.refresh_tables(context.get_options().home_site);
   }
   if (!table) {
-    tables.refresh_tables(site);
+    tables.refresh_tables(get_site(shard));
     return DeliveryStatus::kRetryLater;
   }
   change = {record->transaction, record->timestamp, record->deadline, std::string(*table),
             record->is_delete};
   ByteReader reader(record->row);
   decode_from(reader, change.row);
-  change.criticality = reader.is_at_end() ? 0 : std::min(reader.read_byte(), kMaxCriticality);
+  decode_trailer(reader, context.use_session(shard).get_step_offset().value_or(Duration()), change);
   change.definition = tables.find_definition(record->table);
   tables.pad_row(record->table, change.row);
   return reader.has_failed() ? DeliveryStatus::kMalformed : DeliveryStatus::kDelivered;
@@ -59,7 +72,7 @@ DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteV
 void StreamTable::follow_outcomes(StreamId id, const StreamOptions& options,
                                   StreamHandler<Outcome> handler) {
   add_stream(id, protocol::StreamKind::kOutcomes, options,
-             make_sink(std::move(handler), decode_in_place<Outcome>));
+             make_sink(std::move(handler), decode_outcome));
 }
 
 void StreamTable::follow_changes(StreamId id, const StreamOptions& options,
@@ -69,8 +82,8 @@ void StreamTable::follow_changes(StreamId id, const StreamOptions& options,
     tables_.refresh_tables(site);
   }
   add_stream(id, protocol::StreamKind::kChanges, options,
-             make_sink(std::move(handler), [this, site](ByteView bytes, Change& change) {
-               return decode_change(tables_, site, context_.get_options().home_site, bytes, change);
+             make_sink(std::move(handler), [this](ShardId shard, ByteView bytes, Change& change) {
+               return decode_change(context_, tables_, shard, bytes, change);
              }));
 }
 

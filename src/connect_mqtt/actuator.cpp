@@ -14,6 +14,8 @@ constexpr auto kFinalAcknowledgementTimeout = std::chrono::seconds(2);
 constexpr auto kReopeningInterval = std::chrono::seconds(1);
 /// Beyond this many, further changes wait at the site.
 constexpr std::size_t kMaxPendingCommands = 16'384;
+/// The same for reports, which no command waits for. About 100 MB.
+constexpr std::size_t kMaxPendingReports = 131'072;
 
 std::vector<std::string> list_peer_filters(const Mapping& mapping, Duration standby_delay) {
   std::vector<std::string> topic_filters;
@@ -66,7 +68,7 @@ Actuator::Actuator(boost::asio::io_context& io_context, const Mapping& mapping,
                },
            .on_reply =
                [this](std::uint64_t sequence, int reason_code) {
-                 queue_.handle_reply(sequence, reason_code);
+                 queue_.handle_reply(sequence, reason_code, context_.client.get_site_time());
                  mailbox_->post_task([this] { send_publications(); });
                },
            .on_ready = [this] { send_publications(); },
@@ -124,8 +126,7 @@ void Actuator::follow_cursor() {
          handle_change(sequence, change);
        }),
        .on_gap = bind_handler([this](std::uint64_t first_sequence, std::uint64_t missed_count) {
-         queue_.add_gap(first_sequence, missed_count);
-         send_publications();
+         handle_gap(first_sequence, missed_count);
        }),
        .on_live = bind_handler([this, name](std::uint64_t next_sequence) {
          start_sequence_ = start_sequence_.value_or(next_sequence);
@@ -137,8 +138,9 @@ void Actuator::follow_cursor() {
          context_.metrics.report_error(name, "connection", "the site is silent");
        }),
        .on_error = bind_handler([this](const Error& error) { handle_error(error); }),
-       .on_position =
-           bind_handler([this](const StreamPosition& position) { position_ = position; })});
+       .on_position = bind_handler([this](const StreamPosition& position) {
+         previous_position_ = std::exchange(position_, position);
+       })});
 }
 
 void Actuator::handle_error(const Error& error) {
@@ -175,13 +177,25 @@ void Actuator::reopen_cursor() {
 
 void Actuator::handle_change(std::uint64_t sequence, const Change& change) {
   queue_.add_change(sequence, change, context_.client.get_site_time(), position_.front() - 1);
-  if (queue_.get_pending_count() >= kMaxPendingCommands) {
+  if (queue_.get_command_count() >= kMaxPendingCommands ||
+      queue_.get_report_count() >= kMaxPendingReports) {
     context_.client.cancel_stream(*std::exchange(stream_, std::nullopt));
     ++subscription_number_;
     context_.metrics.report_error(
         "cursor " + mapping_.cursor, "backlog",
-        fmt::format("{} commands wait for the broker; later ones wait at the site",
-                    kMaxPendingCommands));
+        fmt::format("{} commands and {} reports wait for the broker; later ones wait at the site",
+                    queue_.get_command_count(), queue_.get_report_count()));
+  }
+  send_publications();
+}
+
+void Actuator::handle_gap(std::uint64_t first_sequence, std::uint64_t missed_count) {
+  // Only the first shard has commands. The gap of a restore precedes every record.
+  if (!previous_position_.empty() && previous_position_ != position_ &&
+      previous_position_.front() == position_.front()) {
+    queue_.skip_records(first_sequence + missed_count - 1);
+  } else {
+    queue_.add_gap(first_sequence, missed_count, position_.front() - missed_count);
   }
   send_publications();
 }
@@ -211,7 +225,8 @@ void Actuator::acknowledge_periodically() {
   queue_.expire_commands(context_.client.get_site_time());
   const bool is_reopening_due = std::chrono::steady_clock::now() >= next_reopening_at_;
   if (!stream_ && (position_.empty() ? is_reopening_due
-                                     : queue_.get_pending_count() <= kMaxPendingCommands / 2)) {
+                                     : queue_.get_command_count() <= kMaxPendingCommands / 2 &&
+                                           queue_.get_report_count() <= kMaxPendingReports / 2)) {
     follow_cursor();
   } else if (is_reopening_due && start_sequence_) {
     reopen_cursor();

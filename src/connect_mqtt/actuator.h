@@ -27,6 +27,7 @@ class Actuator {
   void reopen_cursor();
   void handle_error(const Error& error);
   void handle_change(std::uint64_t sequence, const Change& change);
+  void handle_gap(std::uint64_t first_sequence, std::uint64_t missed_count);
   void send_publications();
   void acknowledge_periodically();
 
@@ -47,6 +48,7 @@ class Actuator {
   /// command's number with earlier ones. Unlike the merged stream's number, the first shard's is
   /// the same in every delivery and for a standby.
   StreamPosition position_;
+  StreamPosition previous_position_;
   /// Where the first subscription has started.
   std::optional<std::uint64_t> start_sequence_;
   std::optional<std::uint64_t> acknowledged_sequence_;

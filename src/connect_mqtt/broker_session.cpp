@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
+#include <poll.h>
 
 namespace firmdb::connect::mqtt {
 namespace {
@@ -31,6 +32,12 @@ void check_result(int result, std::string_view operation) {
 
 const char* get_optional_text(const std::string& text) {
   return text.empty() ? nullptr : text.c_str();
+}
+
+/// With TLS, mosquitto_loop() of 2.0.11 keeps reporting success on a refused connection.
+bool is_socket_closed(mosquitto* handle) {
+  pollfd socket{mosquitto_socket(handle)};
+  return ::poll(&socket, 1, 0) == 1;
 }
 
 mosquitto* create_handle(BrokerSession* session) {
@@ -81,6 +88,11 @@ void BrokerSession::run_loop(const BrokerOptions& options) {
   while (result == MOSQ_ERR_SUCCESS && !is_closed_) {
     const bool is_overdue = window_size_ == 0 && std::chrono::steady_clock::now() > deadline;
     result = is_overdue ? MOSQ_ERR_KEEPALIVE : mosquitto_loop(handle_.get(), kLoopTimeoutMs, 1);
+    if (result == MOSQ_ERR_SUCCESS && window_size_ == 0 && is_socket_closed(handle_.get())) {
+      // The library first reads what the broker has sent, which can be the cause.
+      result = mosquitto_loop(handle_.get(), 0, 1);
+      result = result == MOSQ_ERR_SUCCESS ? MOSQ_ERR_CONN_LOST : result;
+    }
   }
   close_session(describe_result(result));
   mosquitto_disconnect(handle_.get());

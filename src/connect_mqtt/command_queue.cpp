@@ -16,6 +16,9 @@ using Json = nlohmann::json;
 constexpr std::size_t kMaxPeerHashes = 65'536;
 /// A log that nobody reads must not stop the commands, or take all memory.
 constexpr std::size_t kMaxUnloggedReports = 65'536;
+constexpr std::size_t kMaxRecentTopics = 32'768;
+/// The client's estimate of site time moves by less without a step.
+constexpr Duration kMinClockStep = std::chrono::milliseconds(20);
 /// Some brokers refuse a publication by closing the connection without a reason.
 constexpr int kMaxLossCount = 5;
 constexpr const char* kDroppedTableDetail =
@@ -65,8 +68,8 @@ CommandMapping make_report_mapping(const Change& change) {
 
 void CommandQueue::add_change(std::uint64_t sequence, const Change& change, WallTime now,
                               std::optional<std::uint64_t> shard_sequence) {
-  last_sequence_ = sequence;
-  first_sequence_ = std::min(first_sequence_, sequence);
+  observe_time(now);
+  skip_records(sequence);
   const auto found = std::ranges::find_if(mapping_.commands, [&](const CommandMapping& each) {
     return each.table->name == change.table;
   });
@@ -90,9 +93,37 @@ void CommandQueue::add_change(std::uint64_t sequence, const Change& change, Wall
   entry.send_time = now + std::clamp((entry.deadline - now) / 2, Duration(), standby_delay_);
   try {
     entry.message.topic = make_command_topic(*command, change.row);
-    queue_command(sequence, change.criticality);
+    if (record_topic_order(entry.message.topic, change)) {
+      queue_command(sequence, change.criticality);
+    } else {
+      report_command(
+          sequence, "superseded",
+          "a more critical command of its topic has committed later, and was sent first");
+    }
   } catch (const MessageError& error) {
     report_command(sequence, "invalid", error.what());
+  }
+}
+
+bool CommandQueue::record_topic_order(const std::string& topic, const Change& change) {
+  auto& [recent, earlier] = topic_timestamps_;
+  if (recent.size() >= kMaxRecentTopics) {
+    earlier = std::exchange(recent, {});
+  }
+  recent.insert(earlier.extract(topic));
+  TopicTimestamps& timestamps = recent[topic];
+  Timestamp& latest = timestamps[change.criticality];
+  latest = std::max(latest, change.timestamp);
+  return std::none_of(timestamps.upper_bound(change.criticality), timestamps.end(),
+                      [&](const auto& entry) { return entry.second > change.timestamp; });
+}
+
+void CommandQueue::observe_time(WallTime now) {
+  if (const Duration step = std::exchange(last_time_, now) - now; step >= kMinClockStep) {
+    for (auto& [sequence, entry] : entries_) {
+      entry.deadline -= step;
+      entry.send_time -= step;
+    }
   }
 }
 
@@ -121,13 +152,14 @@ void CommandQueue::queue_command(std::uint64_t sequence, Criticality criticality
   }
 }
 
-void CommandQueue::add_gap(std::uint64_t first_sequence, std::uint64_t missed_count) {
+void CommandQueue::add_gap(std::uint64_t first_sequence, std::uint64_t missed_count,
+                           std::optional<std::uint64_t> shard_sequence) {
   last_sequence_ = first_sequence + missed_count - 1;
   first_sequence_ = std::min(first_sequence_, first_sequence);
   queue_report(
       first_sequence, "gap",
       {{"site", site_},
-       {"sequence", std::to_string(first_sequence)},
+       {"sequence", std::to_string(shard_sequence.value_or(first_sequence))},
        {"missed_count", missed_count},
        {"detail", "the site does not retain these changes, or the role may not read them"}});
 }
@@ -143,6 +175,7 @@ void CommandQueue::handle_peer_message(const Message& message) {
 }
 
 void CommandQueue::expire_commands(WallTime now) {
+  observe_time(now);
   for (const std::set<std::uint64_t>& queue : unsent_commands_) {
     while (!queue.empty()) {
       const std::uint64_t sequence = *queue.begin();
@@ -185,12 +218,16 @@ std::optional<CommandQueue::Publication> CommandQueue::take_publication(WallTime
                      entry.is_report ? std::nullopt : std::optional(entry.deadline - now)};
 }
 
-void CommandQueue::handle_reply(std::uint64_t sequence, int reason_code) {
+void CommandQueue::handle_reply(std::uint64_t sequence, int reason_code, WallTime now) {
   const bool is_report = entries_.at(sequence).is_report;
   if (reason_code != kPublishSuccess && reason_code != kNoMatchingSubscribers) {
     refuse_entry(sequence, mosquitto_reason_string(reason_code));
   } else if (!is_report && reason_code == kNoMatchingSubscribers) {
     report_command(sequence, "no_subscriber", mosquitto_reason_string(reason_code));
+  } else if (!is_report && now >= entries_.at(sequence).deadline) {
+    report_command(sequence, "expired",
+                   fmt::format("the broker accepted it {} ms after the deadline",
+                               Milliseconds(now - entries_.at(sequence).deadline).count()));
   } else if (!remove_entry(sequence).is_report) {
     ++metrics_.get_counter("commands_total", "result", "sent");
   }
@@ -236,6 +273,7 @@ CommandQueue::Entry CommandQueue::remove_entry(std::uint64_t sequence) {
   Entry entry = std::move(entries_.extract(sequence).mapped());
   select_queue(entry).erase(sequence);
   unanswered_.erase(sequence);
+  report_count_ -= entry.is_report ? 1 : 0;
   if (const auto topic = commands_by_topic_.find(entry.message.topic);
       topic != commands_by_topic_.end() && topic->second.erase(sequence) > 0 &&
       topic->second.empty()) {
@@ -266,6 +304,7 @@ void CommandQueue::queue_report(std::uint64_t sequence, std::string_view reason,
   const Entry& entry =
       entries_[sequence] = {{mapping_.report_topic, format_json(report)}, {}, {}, true};
   unsent_reports_.insert(sequence);
+  ++report_count_;
   ++metrics_.get_counter("commands_total", "result", reason);
   if (unlogged_reports_.size() < kMaxUnloggedReports) {
     unlogged_reports_[sequence] = entry.message.payload;

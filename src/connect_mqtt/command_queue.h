@@ -39,7 +39,14 @@ class CommandQueue {
   /// These two take the records of the mapping's tables in order.
   void add_change(std::uint64_t sequence, const Change& change, WallTime now,
                   std::optional<std::uint64_t> shard_sequence = std::nullopt);
-  void add_gap(std::uint64_t first_sequence, std::uint64_t missed_count);
+  /// `shard_sequence` replaces `first_sequence` in the report.
+  void add_gap(std::uint64_t first_sequence, std::uint64_t missed_count,
+               std::optional<std::uint64_t> shard_sequence = std::nullopt);
+  /// The records up to `sequence` that were not added are no commands.
+  void skip_records(std::uint64_t sequence) {
+    first_sequence_ = std::min(first_sequence_, sequence);
+    last_sequence_ = sequence;
+  }
   /// The broker has delivered another process's command.
   void handle_peer_message(const Message& message);
 
@@ -49,7 +56,9 @@ class CommandQueue {
   /// Returns the most critical due command, or else the next report. The caller publishes it at
   /// once.
   std::optional<Publication> take_publication(WallTime now);
-  void handle_reply(std::uint64_t sequence, int reason_code);
+  /// A command that is answered at or after its deadline is reported, because its device may have
+  /// discarded it.
+  void handle_reply(std::uint64_t sequence, int reason_code, WallTime now = {});
   /// The connection was lost, so the publications without a reply are queued again.
   /// `refusal_code` is as for BrokerConnection::Handlers::on_closed().
   void requeue_publications(int refusal_code = 0);
@@ -58,7 +67,8 @@ class CommandQueue {
   [[nodiscard]] std::optional<WallTime> get_next_send_time() const;
   /// The last sequence number up to which every record is finished.
   [[nodiscard]] std::optional<std::uint64_t> get_finished_sequence() const;
-  [[nodiscard]] std::size_t get_pending_count() const { return entries_.size(); }
+  [[nodiscard]] std::size_t get_command_count() const { return entries_.size() - report_count_; }
+  [[nodiscard]] std::size_t get_report_count() const { return report_count_; }
 
  private:
   struct Entry {
@@ -76,6 +86,14 @@ class CommandQueue {
     [[nodiscard]] bool is_suspect() const { return loss_count > 1 || refusal_count > 0; }
   };
 
+  /// The commit timestamp of a topic's latest command of each criticality.
+  using TopicTimestamps = std::map<Criticality, Timestamp>;
+
+  /// Records `change`. Returns false if a more critical command of `topic` follows it in the serial
+  /// order, but has preceded it in the stream.
+  bool record_topic_order(const std::string& topic, const Change& change);
+  /// Keeps the time that each command has left when site time steps back.
+  void observe_time(WallTime now);
   void queue_command(std::uint64_t sequence, Criticality criticality);
   /// The set in which `entry` waits for its publication.
   std::set<std::uint64_t>& select_queue(const Entry& entry) {
@@ -105,6 +123,11 @@ class CommandQueue {
   /// The unfinished commands. Their criticalities do not rise with their sequence numbers.
   absl::flat_hash_map<std::string, std::set<std::uint64_t>> commands_by_topic_;
   std::map<std::uint64_t, std::string> unlogged_reports_;
+  /// Of `entries_`.
+  std::size_t report_count_ = 0;
+  /// The recently used topics, and those before them.
+  std::array<absl::flat_hash_map<std::string, TopicTimestamps>, 2> topic_timestamps_;
+  WallTime last_time_;
   /// Hashes of the latest peer messages, which can arrive before their changes.
   absl::flat_hash_set<std::size_t> peer_hashes_;
   std::deque<std::size_t> peer_hash_order_;

@@ -103,6 +103,18 @@ std::vector<std::string> list_procedure_warnings(const Mapping& mapping,
           procedure->name));
     }
   }
+  for (const CommandMapping& command : mapping.commands) {
+    const auto is_in_topic = [&](std::size_t column) {
+      return std::ranges::count(command.topic_levels,
+                                decltype(command.topic_levels)::value_type(column)) > 0;
+    };
+    if (!std::ranges::all_of(command.table->key_columns, is_in_topic)) {
+      warnings.push_back(fmt::format(
+          "the topic of table {} lacks a column of its primary key: commands of different rows can "
+          "leave in another order than their transactions committed",
+          command.table->name));
+    }
+  }
   return warnings;
 }
 

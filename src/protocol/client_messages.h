@@ -318,8 +318,8 @@ struct ChangeRecord {
   Timestamp timestamp{};
   WallTime deadline;
   bool is_delete = false;
-  /// A program::EncodedRow. From cluster version 8 on, one byte with the transaction's criticality
-  /// follows it, which earlier clients do not read.
+  /// A program::EncodedRow. From cluster version 8 on, varints follow it, which earlier clients do
+  /// not read: the transaction's criticality, and the shard's step offset in microseconds unless 0.
   ByteView row;
 };
 

@@ -146,7 +146,7 @@ struct ShardState {
   bool keeps_dropped_tables = false;
   /// Encoded protocol::ChangeRecord values.
   RecordRing changes;
-  VoteStore votes{rows, changes, version.active};
+  VoteStore votes{rows, changes, version.active, clock.step_offset};
   StableMap<BlockId, HomeBlock> home_blocks;
   StableMap<BlockId, AwaitedResults> awaited_results;
   BlockMap<WitnessedBlock> witnessed_blocks;

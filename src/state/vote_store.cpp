@@ -288,16 +288,23 @@ void VoteStore::append_change(const PendingWrite& write, bool is_delete, ByteVie
   ByteReader header = read_work_at(*write.vote, write.logged->header_offset);
   const ByteView transaction = read_encoded_id(header);
   scratch_.clear();
-  char* output = scratch_.reserve_tail(transaction.size() + row.size() + (5 * kMaxVarintBytes));
+  char* output = scratch_.reserve_tail(transaction.size() + row.size() + (7 * kMaxVarintBytes));
   output = store_varint(output, program::get_table_id(write.operation.key));
   output = store_raw(output, transaction);
   output = store_fixed64(output, static_cast<std::uint64_t>(write.logged->commit_timestamp));
   output = store_fixed64(output, header.read_fixed64());
   output = store_varint(output, is_delete ? 1 : 0);
-  const bool has_criticality = active_version_ >= kClusterVersion8;
-  output = store_raw(store_varint(output, row.size() + (has_criticality ? 1 : 0)), row);
-  scratch_.set_end(has_criticality ? store_varint(output, write.vote->vote.header.criticality)
-                                   : output);
+  std::array<char, 2 * kMaxVarintBytes> trailer;
+  char* trailer_end = trailer.data();
+  if (active_version_ >= kClusterVersion8) {
+    trailer_end = store_varint(trailer_end, write.vote->vote.header.criticality);
+    if (step_offset_ > Duration()) [[unlikely]] {
+      trailer_end = store_varint(trailer_end, static_cast<std::uint64_t>(step_offset_.count()));
+    }
+  }
+  const ByteView trailer_bytes(trailer.data(), trailer_end);
+  output = store_raw(store_varint(output, row.size() + trailer_bytes.size()), row);
+  scratch_.set_end(store_raw(output, trailer_bytes));
   changes_.append_record(scratch_.get_view());
   while (changes_.evict_block()) {
   }

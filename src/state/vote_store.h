@@ -58,8 +58,12 @@ class VoteStore {
   using Map = BlockMap<VotedBlock>;
 
   /// The references must outlive the store.
-  VoteStore(RowStore& rows, RecordRing& changes, const ClusterVersion& active_version)
-      : rows_(rows), changes_(changes), active_version_(active_version) {}
+  VoteStore(RowStore& rows, RecordRing& changes, const ClusterVersion& active_version,
+            const Duration& step_offset)
+      : rows_(rows),
+        changes_(changes),
+        active_version_(active_version),
+        step_offset_(step_offset) {}
 
   /// Starts the cache misses of applying an outcome of `id`, and then its writes.
   void prefetch_votes(const BlockId& id) const;
@@ -110,6 +114,7 @@ class VoteStore {
   RowStore& rows_;
   RecordRing& changes_;
   const ClusterVersion& active_version_;
+  const Duration& step_offset_;
   Map blocks_;
   BlockMap<ReturnedValues> returned_values_;
   std::vector<VotedBlock*> finished_blocks_;

@@ -140,6 +140,40 @@ TEST_F(CommandQueueTest, CriticalCommandLeavesBeforeTenThousandMinorOnes) {
   EXPECT_EQ(take_publications(queue_, 0ms).size(), 10'000);
 }
 
+TEST_F(CommandQueueTest, OlderMinorCommandDoesNotUndoATripOfItsTopic) {
+  std::uint64_t sequence = 0;
+  for (const auto& [breaker, criticality, timestamp] :
+       {std::tuple("a", 15, 5U), {"a", 8, 4U}, {"b", 8, 4U}, {"a", 8, 7U}, {"a", 15, 6U}}) {
+    Change change = make_change(breaker, 100ms, criticality);
+    change.timestamp = Timestamp{timestamp};
+    queue_.add_change(++sequence, change, kStart);
+  }
+  EXPECT_THAT(take_publications(queue_, 0ms),
+              ElementsAre("breaker/a/set", "breaker/a/set", "breaker/a/set", "breaker/b/set",
+                          "superseded"));
+  EXPECT_THAT(recorder_.log, testing::HasSubstr(R"("sequence":"2")"));
+}
+
+TEST_F(CommandQueueTest, ReportsACommandThatTheBrokerAcceptsAfterItsDeadline) {
+  queue_.add_change(10, make_change("a"), kStart);
+  take_publications(queue_, 0ms);
+  queue_.handle_reply(10, kPublishSuccess, kStart + 100ms);
+  EXPECT_THAT(take_publications(queue_, 100ms), ElementsAre("expired"));
+  EXPECT_EQ(queue_.get_command_count(), 0);
+  EXPECT_EQ(queue_.get_report_count(), 1);
+}
+
+TEST_F(CommandQueueTest, BackwardStepExtendsNoDeadline) {
+  queue_.add_change(10, make_change("a"), kStart);
+  queue_.expire_commands(kStart - 10s);
+  EXPECT_THAT(take_publications(queue_, 100ms - 10s), ElementsAre("expired"));
+}
+
+TEST_F(CommandQueueTest, GapHasTheNumbersOfTheFirstShard) {
+  queue_.add_gap(110, 5, 10);
+  EXPECT_EQ(Json::parse(queue_.take_publication(kStart)->message.payload).at("sequence"), "10");
+}
+
 TEST_F(CommandQueueTest, CursorWaitsUntilTheLogHasEachReport) {
   recorder_.is_log_full = true;
   queue_.add_change(10, make_change("a"), kStart);

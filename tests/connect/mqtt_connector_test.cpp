@@ -229,6 +229,14 @@ TEST_F(MqttConnectorTest, UsesTlsCredentialsAndReportsRefusals) {
         {})",
                                 tls_port, ca_file, kBreakerCommand));
   };
+  // A refused connection must not be taken for a silent broker, which takes seconds.
+  start_connector("refused", "mqtt",
+                  fmt::format("cursor = 'other'\n[broker]\nhost = '127.0.0.1'\nport = {}\n"
+                              "ca_file = 'broker.pem'\n{}",
+                              ports_.allocate_port(), kBreakerCommand));
+  wait_for_output("refused", "commands: connection error");
+  EXPECT_THAT(read_output("refused"), testing::Not(HasSubstr("does not respond")));
+  programs_.erase("refused");
   start_tls_connector("client.pem", "secret");
   wait_for_output("actuator", "certificate verify failed");
   start_tls_connector("broker.pem", "wrong");

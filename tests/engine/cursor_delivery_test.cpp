@@ -102,6 +102,31 @@ TEST_F(CursorDeliveryTest, NoSubscriptionReceivesTheRowsOfARestore) {
   EXPECT_THAT(follower.tables, ElementsAre("command"));
 }
 
+TEST_F(CursorDeliveryTest, BackwardStepExtendsNoDeadline) {
+  run_actuator();
+  std::vector<WallTime> deadlines;
+  for (int id = 0; id < 3; ++id) {
+    const Submission call =
+        submit_sql(0, fmt::format("INSERT INTO command VALUES (0, {})", id), {300ms});
+    ASSERT_THAT(wait_for_answer(call), is_committed());
+    deadlines.push_back(call.deadline);
+    for (Node* node : cluster.list_replicas(0)) {
+      node->get_process().step_wall_clock(id < 2 ? -1s : 0s);
+    }
+    run_for(2s);
+  }
+  ClientProcess& client = connect_client(0, "relay");
+  std::size_t count = 0;
+  const auto check_change = [&](std::uint64_t, Change&& change) {
+    const Duration expected = deadlines.at(count++) - cluster.get_time();
+    EXPECT_LT(abs(change.deadline - *client.get_site_time() - expected), 20ms);
+  };
+  client.invoke(&client::ClientCore::follow_changes, client.create_stream_id(),
+                StreamOptions{.cursor = "bay"}, StreamHandler<Change>{.on_record = check_change});
+  run_for(200ms);
+  EXPECT_EQ(count, 3);
+}
+
 class PartialCursorTest : public CursorDeliveryTest {
  public:
   PartialCursorTest()

@@ -108,7 +108,7 @@ TEST_F(PositionAcknowledgementTest, CoversOnlyItsRecordInAnotherClient) {
   for (const auto [processed_id, unread_id] : {std::pair(1, 0), std::pair(3, 4)}) {
     query_rows(0, fmt::format("INSERT INTO command VALUES (0, {})", processed_id));
     run_for(100ms);
-    const StreamPosition processed_position = position;
+    const StreamPosition processed_position = std::exchange(position, {});
     query_rows(0, fmt::format("INSERT INTO command VALUES (0, {})", unread_id));
     ClientProcess& successor = connect_client(0, "admin");
     follow_changes(successor, {.cursor = "bay"});
