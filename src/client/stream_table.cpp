@@ -62,8 +62,13 @@ DeliveryStatus decode_change(Context& context, TableCache& tables, ShardId shard
   ByteReader reader(record->row);
   decode_from(reader, change.row);
   decode_trailer(reader, context.use_session(shard).get_step_offset().value_or(Duration()), change);
-  change.definition = tables.find_definition(record->table);
-  tables.pad_row(record->table, change.row);
+  if (change.row.empty()) {
+    // An update of a dropped table, which the cache may still have.
+    change.table.clear();
+  } else {
+    change.definition = tables.find_definition(record->table);
+    tables.pad_row(record->table, change.row);
+  }
   return reader.has_failed() ? DeliveryStatus::kMalformed : DeliveryStatus::kDelivered;
 }
 

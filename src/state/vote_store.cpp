@@ -205,6 +205,14 @@ void VoteStore::apply_batch(std::span<PendingWrite> writes) {
     if (write.operation.kind && !rows_.is_table_dropped(write.operation.key)) {
       apply_write(write);
     } else {
+      // Invariant: a committed command is in the stream, also if its table has just been dropped.
+      // An update then has no row to apply to.
+      if (write.operation.kind && write.operation.kind != program::WriteKind::kDelete &&
+          active_version_ >= kClusterVersion8) [[unlikely]] {
+        append_change(write, false,
+                      write.operation.has_whole_row() ? write.operation.payload
+                                                      : ByteView(encode_bytes(Row())));
+      }
       record_no_effect(write);
     }
     if (--write.vote->open_count == 0) {

@@ -127,6 +127,19 @@ TEST_F(CursorDeliveryTest, BackwardStepExtendsNoDeadline) {
   EXPECT_EQ(count, 3);
 }
 
+TEST_F(CursorDeliveryTest, CommitThatIsAppliedAfterTheDropOfItsTableIsDelivered) {
+  insert_rows("command", 0, 1);
+  run_actuator();
+  const Submission call = submit_sql(1, R"(DO $$ BEGIN
+      INSERT INTO command VALUES (0, 1) ON CONFLICT (site, id) DO UPDATE SET body = excluded.body;
+      UPDATE command SET body = 'y' WHERE site = 0 AND id = 0; END $$)");
+  run_until_sent<site::YesVote>(0);
+  run_for(1ms);
+  define("DROP TABLE command");
+  ASSERT_THAT(wait_for_answer(call), is_committed());
+  EXPECT_THAT(run_actuator().tables, ElementsAre("", ""));
+}
+
 class PartialCursorTest : public CursorDeliveryTest {
  public:
   PartialCursorTest()
