@@ -64,9 +64,21 @@ class SiteRecovery {
   }
 
  private:
+  /// True if an earlier command has recovered all lost shards, so that no silence will follow.
+  bool are_successors_admitted() {
+    return std::ranges::all_of(caller_.run_step(lost_shards_, state::SurveyStep{}),
+                               [](const auto& entry) {
+                                 const state::RecoveryState& recovery = entry.second.recovery;
+                                 return recovery.disk_incarnation != 0 && !recovery.is_loading;
+                               });
+  }
+
   // A leader that has just been elected counts every contact as heard, until a silence shows.
   void survey_survivors() {
     surveys_ = caller_.run_step(survivors_, state::SurveyStep{});
+    if (!options_.is_dry_run && find_heard_shard(surveys_) && are_successors_admitted()) {
+      return;
+    }
     for (int count = 0; count < kMaxSilencePollCount && find_heard_shard(surveys_); ++count) {
       environment_.sleep_for(kPollInterval);
       surveys_ = caller_.run_step(survivors_, state::SurveyStep{});
