@@ -73,6 +73,12 @@ class ShardSession {
   /// Set while the shard awaits its recovery. It then counts as unreachable and without a leader,
   /// but still receives requests, which it refuses or which are steps of that recovery.
   [[nodiscard]] const std::optional<Error>& get_outage() const { return outage_; }
+  /// False if the latest known leader is known to lack `version`.
+  [[nodiscard]] bool may_support_version(ClusterVersion version) const {
+    const auto session =
+        network_.get_session_version(to_peer_id(make_node_id(shard_, last_route_.replica)));
+    return !session || session->peer_max_version >= version;
+  }
   /// The term of the latest known leader.
   [[nodiscard]] protocol::Term get_leader_term() const { return leader_term_; }
   [[nodiscard]] protocol::Term get_replica_term(ReplicaIndex replica) const {
