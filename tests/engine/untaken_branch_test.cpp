@@ -196,13 +196,19 @@ TEST_F(UntakenEffectTest, YieldingWritersOfABusyRowTakeNoLock) {
   define(R"(CREATE PROCEDURE count_trip() LANGUAGE plpgsql AS $$ DECLARE v bigint; BEGIN
     SELECT load_kw INTO v FROM feeder WHERE site = 1 AND id = 0;
     IF v >= 50 THEN CALL shed(1, 0, -1); CALL shed(2, 0, -1); END IF;
-  END $$)");
+  END $$;
+  -- An exact update must read its row for this rule.
+  CREATE RULE low_load AS ON UPDATE TO feeder WHERE NEW.load_kw < 10
+    DO ALSO SELECT trigger_transaction(shed(0, 0, 0)))");
   const Submission block = begin_transaction(2, {5s, 15});
   run_statement(block, "SELECT load_kw FROM feeder WHERE site = 2 AND id = 0");
   std::vector<Submission> calls;
   for (int index = 0; index < 200; ++index) {
     calls.push_back(submit_call(0, "count_trip", {}, {500ms, 8}));
     run_for(1ms);
+    // An intent is listed with its witnesses, and a lock without.
+    ASSERT_TRUE(std::ranges::none_of(get_leader(1).get_shard().list_locks(),
+                                     [](const auto& lock) { return lock.witnesses.empty(); }));
     if (index == 40) {
       EXPECT_THAT(commit_transaction(block), is_committed());
     }
