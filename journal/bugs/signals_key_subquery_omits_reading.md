@@ -8,6 +8,8 @@
   rewritten to `AND`, `OR` and `=`, only to find the names. A correlated subquery that completes a key is rejected in new text.
 - **Rejected:** Planning the list as point reads fails beyond 4,096 keys, where the scan works. Removing a correlation would read
   its table at sites that the query does not need.
+- **Failed attempt:** The first rewrite of `CASE` and `NOT` evaluated the key of a branch that was not taken, such as
+  `100 / $1`. A rewritten branch now has its constant conditions as preconditions.
 - **Tests:** `ListedReadingTest` has 26 forms, in three join orders. `tests/repro/signals_key_subquery_omits_reading.py`.
 - **Cost:** A few steps for each listed key, and no further read. A stored definition with a correlated subquery keeps its meaning
   until it is replaced. Arithmetic on a key column, and a correlated scalar subquery, name no key.

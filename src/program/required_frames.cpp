@@ -41,6 +41,19 @@ std::optional<std::vector<Datum>> list_values(Execution& execution, const Listed
   return values;
 }
 
+/// The conjunction of NamedFrames::conditions, or if `cells` is nullptr, of those without columns.
+Datum evaluate_conditions(Execution& execution, const NamedFrames& named, const Datum* cells) {
+  for (const Expression* condition : named.conditions) {
+    if (cells != nullptr || condition->columns == 0) {
+      if (const Datum holds = evaluate_filter(execution, condition, cells);
+          !holds.is_boolean(true)) {
+        return holds;
+      }
+    }
+  }
+  return make_boolean(true);
+}
+
 /// Finds the frames that SampleTimes::named_frames and SampleTimes::joined_histories require.
 class RequiredFrames {
  public:
@@ -72,6 +85,13 @@ WallTime RequiredFrames::get_time(const RowView& row) const {
 bool RequiredFrames::evaluate_named_frames() {
   std::vector<std::pair<WallTime, const NamedFrames*>> frames;
   for (const NamedFrames& named : scan_.history->named_frames) {
+    const Datum applies = evaluate_conditions(execution_, named, nullptr);
+    if (!applies.is_known()) {
+      return false;
+    }
+    if (!applies.is_boolean(true)) {
+      continue;
+    }
     const std::optional<std::vector<Datum>> values = list_values(execution_, named.times);
     if (!values) {
       return false;
@@ -136,11 +156,7 @@ std::optional<RequiredFrames::Times> RequiredFrames::list_absent_frames(
     }
     Datum* const cells = execution_.arena.copy_array(sensor.cells, scan_.table->columns.size());
     cells[scan_.table->time_column] = to_datum(time);
-    Datum is_required = make_boolean(true);
-    for (const Expression* condition : named->conditions) {
-      is_required = is_required.is_boolean(true) ? evaluate_filter(execution_, condition, cells)
-                                                 : is_required;
-    }
+    const Datum is_required = evaluate_conditions(execution_, *named, cells);
     if (!is_required.is_known()) {
       return std::nullopt;
     }

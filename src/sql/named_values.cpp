@@ -11,6 +11,13 @@ using enum Operation;
 constexpr std::size_t kMaxRewrittenNodes = 8000;
 constexpr std::size_t kMaxRewrittenCaseOperands = 33;
 
+/// The disjunction of `branches` and of false. With an operand that gives no key, it restricts no
+/// read, and the key of a branch is evaluated only if the branch's constant conditions hold.
+const Expression* make_filter(Scope& scope, ExpressionList branches) {
+  branches.push_back(make_constant(scope, Type::kBoolean, program::make_boolean(false), 0));
+  return make_operation(scope, kOr, Type::kBoolean, std::move(branches));
+}
+
 class EqualityExposer {
  public:
   EqualityExposer(Scope& scope, const Expression& root)
@@ -20,7 +27,8 @@ class EqualityExposer {
   const Expression* rewrite_condition(const Expression* condition, bool expected) {
     const Expression* const rewritten = try_rewrite(*condition, expected);
     if (rewritten != nullptr) {
-      return rewritten;
+      const bool is_new_conjunction = rewritten->operation == kAnd && condition->operation != kAnd;
+      return is_new_conjunction && can_grow_ ? make_filter(scope_, {rewritten}) : rewritten;
     }
     return expected ? condition : make_negation(scope_, condition);
   }
@@ -105,7 +113,7 @@ class EqualityExposer {
           rewrite_condition(operands[std::min(index + 1, operands.size() - 1)], expected));
       branches.push_back(make_conjunction(scope_, std::move(conjuncts)));
     }
-    return make_condition(kOr, std::move(branches));
+    return make_filter(scope_, std::move(branches));
   }
 
   Scope& scope_;

@@ -64,10 +64,10 @@ class FrameFinder {
 
   /// `conditions` is NamedFrames::conditions so far. `is_exact`: they imply all of `conjuncts`.
   void visit_conjuncts(const ExpressionList& conjuncts, ExpressionList conditions, bool is_exact) {
-    if (!is_exact) {
-      std::ranges::copy_if(conjuncts, std::back_inserter(conditions),
-                           [&](const Expression* conjunct) { return is_on_frame(*conjunct); });
-    }
+    std::ranges::copy_if(conjuncts, std::back_inserter(conditions),
+                         [&](const Expression* conjunct) {
+                           return conjunct->columns == 0 || (!is_exact && is_on_frame(*conjunct));
+                         });
     for (const Expression* conjunct : conjuncts) {
       if (uses_cell(*conjunct, scan_.table->time_column)) {
         visit_condition(*conjunct, conditions, is_exact || is_on_frame(*conjunct));

@@ -55,6 +55,8 @@ TEST_F(NamedFrameTest, FrameOfAnotherSensorOrOutsideTheRangeIsNotRequired) {
   for (const char* condition :
        {"at >= {2} AND (id, at) IN ((1, {0}), (0, {1}))",
         "at >= {2} AND (id, at) IN (SELECT * FROM unnest(ARRAY[1, 0], ARRAY[{0}, {1}]))",
+        "at >= {2} AND CASE WHEN now() IS NULL THEN at = to_timestamp(1 / 0) ELSE (id, at) IN ((1, "
+        "{0}), (0, {1})) END",
         "at >= {2} AND (id = 0 OR at < {1}) AND (at = {1} OR frame = 2 AND id = 1)"}) {
     EXPECT_EQ(
         query_rows(

@@ -93,6 +93,17 @@ TEST_F(ListedReadingTest, ExcludedKeyOfAListNeedNotExist) {
   EXPECT_THAT(sum_flows("(site, line) IN (SELECT 99, 1)"), HasSubstr("site 99 does not exist"));
 }
 
+TEST_F(ListedReadingTest, KeyOfABranchThatIsNotTakenIsNotEvaluated) {
+  for (const char* condition : {"CASE WHEN $1 <> 0 THEN line = 100 / $1 ELSE line = 10 END",
+                                "line = 10 OR coalesce($1 <> 0 AND line = 100 / $1, false)",
+                                "line = 10 OR NOT ($1 = 0 OR line <> 100 / $1)"}) {
+    const std::string query =
+        fmt::format("SELECT sum(mw) FROM flow WHERE site = 0 AND ({})", condition);
+    EXPECT_EQ(database.run_query(query, {0}), "600") << condition;
+    EXPECT_EQ(database.run_query(query, {5}), kMissing) << condition;
+  }
+}
+
 TEST_F(ListedReadingTest, JoinedRowGivesAPartOfTheKey) {
   for (const char* condition :
        {"f.site = c.site AND f.line IN (SELECT 20)", "f.site = 0 AND f.line IN (SELECT c.line)"}) {

@@ -1,0 +1,38 @@
+// A stored definition compiles, even if a new one with its text is rejected.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "tests/sql/test_database.h"
+
+namespace firmdb::sql {
+namespace {
+
+constexpr const char* kTables = R"(
+CREATE TABLE flow (site int, line int, at timestamptz, PRIMARY KEY (site, line))
+    WITH (site_column = site, time_column = at, valid_for = '1s', history = '10s');
+CREATE TABLE mark (site int PRIMARY KEY, n int, t timestamptz) WITH (site_column = site);
+CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ BEGIN END $$)";
+
+TEST(StoredQueryTest, QueryOfAnEarlierReleaseStillCompiles) {
+  for (const char* body :
+       {"PERFORM 1 FROM flow WHERE site = 0 AND EXISTS (SELECT 1 FROM mark WHERE n = line)",
+        "PERFORM 1 FROM flow_history WHERE at > now() AND EXISTS (SELECT 1 FROM mark WHERE t = at)",
+        "PERFORM 1 FROM unnest('{9,10}') AS n",
+        "PERFORM (SELECT 1 FROM mark, unnest(ARRAY[n]) AS x) FROM mark",
+        "ids := (SELECT ARRAY[(ARRAY[sum(8::bigint)])[1] / 2])"}) {
+    const std::string procedure = fmt::format(
+        "CREATE OR REPLACE PROCEDURE p() LANGUAGE plpgsql AS $$ DECLARE ids bigint[]; BEGIN {}; "
+        "END $$",
+        body);
+    TestDatabase database(kTables);
+    EXPECT_NE(database.apply_script(procedure).message, "") << body;
+    program::CatalogSource source = database.catalog->source;
+    std::ranges::find(source.definitions, "p", &program::Definition::name)->sql = procedure;
+    const auto compiled = compile_catalog(source);
+    const auto* const error = std::get_if<Error>(&compiled);
+    EXPECT_EQ(error != nullptr ? error->message : "", "") << body;
+  }
+}
+
+}  // namespace
+}  // namespace firmdb::sql
