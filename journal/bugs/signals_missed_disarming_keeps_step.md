@@ -12,3 +12,5 @@
   `SiteThatMissedADisablingCancelsIt`; script `signals_missed_disarming_keeps_step`.
 - **Cost:** A page has up to 32 changes of a rule. A node that restarts compiles only the latest catalog, so it does not see a rule that was disabled and enabled again
   while it was down.
+  A failover with 50,000 waiting steps takes longer, probably because a new leader decodes the larger options of each. In two alternating runs of `stress_waiting_steps_stall_leader` on a loaded
+  host, the slowest calls took 78 to 122 ms, against 14 to 87 ms with 58365e87. Both miss that script's limit.
