@@ -36,7 +36,8 @@ void add_firing(ApplyContext& context, Firing firing) {
 }
 
 /// `parent` is nullptr for a client's transaction.
-void add_children(ApplyContext& context, const Firing* parent, Completion& completion) {
+void add_children(ApplyContext& context, const Firing* parent, Timestamp timestamp,
+                  Completion& completion) {
   // A predicted attempt made its children before its own parent's readings were known.
   const auto limit_data_deadline = [&](Lineage& lineage) {
     if (parent != nullptr) {
@@ -66,6 +67,7 @@ void add_children(ApplyContext& context, const Firing* parent, Completion& compl
     if (!child.lineage.is_step()) [[likely]] {
       limit_data_deadline(child.lineage);
     } else if (child.episode) {
+      context.state.first_writes.add_commit(context.state, child, timestamp);
       unlink_step(context, child);
     }
     add_firing(context, std::move(child));
@@ -153,7 +155,7 @@ void finish_transaction(ApplyContext& context, const TransactionId& id, Verdict&
     context.state.events.add_firing(*firing, outcome, verdict.decided_at, completion, has_written);
   }
   context.observer.on_outcome_logged(id, verdict, outcome.substr(description.size()));
-  add_children(context, firing, completion);
+  add_children(context, firing, verdict.timestamp, completion);
   if (firing != nullptr) {
     settle_firing(context, *firing, verdict, result, needs_contingency);
     context.state.firings.erase_firing(id);

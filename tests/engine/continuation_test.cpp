@@ -299,6 +299,25 @@ TEST_F(ContinuedCluster, BackupOmitsTheWritesOfEpisodesAfterItsSnapshot) {
   finish_actions();
 }
 
+TEST_F(ContinuedCluster, BackupOmitsAStepThatIsScheduledAfterItsSnapshot) {
+  define(R"(CREATE PROCEDURE schedule() LANGUAGE plpgsql AS $$ BEGIN
+    IF NOT EXISTS (SELECT 1 FROM blocked WHERE site = 1) THEN
+      PERFORM trigger_transaction(act('step'), delay => '50ms');
+    END IF; END $$)");
+  define_rule("delayed", "NEW.mw > 500", "schedule()");
+  commit_sql(1, "INSERT INTO blocked VALUES (1, 'all')");
+  const auto finish_action = [&] {
+    commit_sql(1, "DELETE FROM blocked WHERE site = 1");
+    publish_lines({600}, 4);
+    EXPECT_THAT(list_actions(), ElementsAre("step:1"));
+  };
+  publish_lines({600}, 2);
+  write_backup({}, finish_action);
+  continue_history(Continuation::kRestore);
+  EXPECT_THAT(list_actions(), testing::IsEmpty());
+  finish_action();
+}
+
 TEST_F(ContinuedCluster, StoredTableKeepsTheNameOfALaterSystemTable) {
   const std::vector<CatalogDefinition> stored{
       {CatalogDefinition::Kind::kTable, 0, "firmdb_failed_actions",
