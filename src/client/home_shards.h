@@ -28,18 +28,12 @@ struct HomeShard {
   /// The term of that message.
   protocol::Term leader_term{};
 
-  /// Thread-safe. A higher value means that a transaction is more likely to fail at this home.
-  [[nodiscard]] int estimate_risk(Criticality criticality, MonotonicTime now) const {
-    constexpr Duration kRecentTime = std::chrono::seconds(1);
+  /// Thread-safe. When it last refused `criticality`, or an equivalent time. Earlier is better.
+  [[nodiscard]] MonotonicTime get_refusal_time(Criticality criticality, MonotonicTime now) const {
     constexpr Duration kAvoidanceTime = std::chrono::seconds(30);
-    const RefusalHistory& refusals = transactions.get_refusals();
-    if (refusals.has_refused_since(criticality, now - kRecentTime)) {
-      return 3;
-    }
-    if (is_suspected.load(std::memory_order_relaxed)) {
-      return 2;
-    }
-    return refusals.has_refused_since(criticality, now - kAvoidanceTime) ? 1 : 0;
+    const bool is_avoided = is_suspected.load(std::memory_order_relaxed);
+    return std::max(transactions.get_refusals().get_refusal_time(criticality),
+                    now - (is_avoided ? 2 * kRefusalTolerance : kAvoidanceTime));
   }
 };
 
@@ -66,23 +60,24 @@ class HomeShards {
     return *fallback;
   }
 
-  /// Thread-safe. Like select_shard(), but takes the ready shards with the lowest risk in turn.
+  /// Thread-safe. Like select_shard(), but takes in turn the ready shards that have not refused
+  /// `criticality` for the longest time.
   [[nodiscard]] const HomeShard& select_safest_shard(std::uint64_t sequence,
                                                      Criticality criticality,
                                                      MonotonicTime now) const {
-    absl::InlinedVector<const HomeShard*, 8> safest;
-    int min_risk = std::numeric_limits<int>::max();
+    absl::InlinedVector<std::pair<MonotonicTime, const HomeShard*>, 8> candidates;
     for (const HomeShard& shard : shards_) {
-      const int risk = shard.estimate_risk(criticality, now);
-      if (risk > min_risk || !shard.is_ready.load(std::memory_order_relaxed)) {
-        continue;
+      if (shard.is_ready.load(std::memory_order_relaxed)) {
+        candidates.emplace_back(shard.get_refusal_time(criticality, now), &shard);
       }
-      if (risk < std::exchange(min_risk, risk)) {
-        safest.clear();
-      }
-      safest.push_back(&shard);
     }
-    return safest.empty() ? select_shard(sequence) : *safest[sequence % safest.size()];
+    if (candidates.empty()) {
+      return select_shard(sequence);
+    }
+    const MonotonicTime max_time = std::ranges::min(candidates).first + kRefusalTolerance;
+    const auto avoided = std::ranges::remove_if(
+        candidates, [&](const auto& candidate) { return candidate.first > max_time; });
+    return *candidates[sequence % (candidates.size() - avoided.size())].second;
   }
 
   /// Records a LeaderInfo from the leader of `sender`. A leader repeats its announcement when a

@@ -228,8 +228,10 @@ void TransactionTable::release_waiters() {
 
 // The others stay at the leader, so that its thread does not idle.
 void TransactionTable::handle_backlog(const protocol::Backlog& backlog) {
-  if (const auto found = entries_.find(backlog.id);
-      found != entries_.end() && found->second.window != nullptr) {
+  if (const std::optional<std::uint32_t> level = protocol::find_reported_level(backlog)) {
+    refusals_.record_report(*level, context_.get_time());
+  } else if (const auto found = entries_.find(backlog.id);
+             found != entries_.end() && found->second.window != nullptr) {
     found->second.window->limit.reduce_limit(backlog.waiting_count / 4, context_.get_time());
   }
 }

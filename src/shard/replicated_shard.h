@@ -161,6 +161,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void announce_term();
   /// Returns when to call it again.
   MonotonicTime continue_announcement();
+  /// Sends find_home_report() to `peer`, if there is one.
+  void report_home_state(PeerId peer);
   /// Tells the clients of a shard that spans sites about this replica's election. Their requests
   /// then travel while the term's first entry commits, which saves a round trip.
   void announce_election();

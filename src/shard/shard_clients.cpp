@@ -133,8 +133,15 @@ MonotonicTime ReplicatedShard::continue_announcement() {
   return clients_.continue_announcement(
       node_.now.monotonic, [this](PeerId peer, const Login& login) {
         make_link().send_reply(peer, make_leader_info(login.rank), kControlPriority);
+        report_home_state(peer);
         node_.work_count += kAnnouncementWorkCount;
       });
+}
+
+void ReplicatedShard::report_home_state(PeerId peer) {
+  if (const auto report = leader_ ? find_home_report(node_, router_) : std::nullopt) [[unlikely]] {
+    make_link().send_reply(peer, *report, kControlPriority);
+  }
 }
 
 void ReplicatedShard::announce_election() {
@@ -229,6 +236,9 @@ void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hel
     check_client_history(login);
   }
   make_link().send_hello_reply(peer, reply, hello.is_best_effort);
+  if (!reply.error) {
+    report_home_state(peer);
+  }
 }
 
 bool ReplicatedShard::may_administer(const Login& login) const {

@@ -1,11 +1,30 @@
-// Detects that another shard of this site has failed. An idle client would notice that only after
-// two of its Hello intervals, and would meanwhile select that shard as a home.
+// Finds what clients need to select a home among the shards of this site: that a sibling has
+// failed, which an idle client would notice only after two Hello intervals, or that this shard
+// would refuse them.
 #pragma once
 
 #include "program/shard_map.h"
+#include "protocol/home_report.h"
 #include "site/site_router.h"
 
 namespace firmdb::shard {
+
+/// For a leader. Returns nullopt if its shard has no sibling, or refuses nothing.
+inline std::optional<protocol::Backlog> find_home_report(const site::NodeContext& node,
+                                                         const site::SiteRouter& router) {
+  if (node.topology.get_shard_count(node.id.site) == 1) {
+    return std::nullopt;
+  }
+  // Without another site, both sides of a cut between two shards would count as isolated.
+  const std::vector<ShardId>& contacts = router.get_contacts();
+  const bool is_isolated =
+      std::ranges::none_of(contacts, [&](ShardId shard) { return router.is_reachable(shard); }) &&
+      std::ranges::any_of(contacts, [&](ShardId shard) { return get_site(shard) != node.id.site; });
+  const std::uint32_t level = is_isolated ? protocol::kIsolatedLevel : node.policy.admission_level;
+  return level > 0
+             ? std::optional(protocol::make_home_report(node.id.site, node.id.shard_index, level))
+             : std::nullopt;
+}
 
 class SiblingMonitor {
  public:

@@ -81,19 +81,32 @@ TEST_P(HealthyShardTest, ChildAvoidsAnOverloadedShard) {
 
 TEST_P(HealthyShardTest, ClientAvoidsAnOverloadedShard) {
   start_storm(3s);
-  EXPECT_LE(count_failed_trips(20, 90ms), 1);
+  EXPECT_EQ(count_failed_trips(20, 90ms), 0);
 }
 
 TEST_P(HealthyShardTest, ClientAvoidsAShardThatIsCutFromItsSibling) {
   for (const Duration interval : {Duration(20ms), Duration(2s)}) {
-    const Duration duration = 10 * (interval + 200ms) + 2s;
+    const Duration duration = 10 * (interval + 200ms) + 3s;
     for (Node* node : cluster.list_replicas(kHub, GetParam())) {
       faults.isolate_node(*node, Direction::kBoth, false, duration);
     }
     run_for(1500ms);
-    EXPECT_LE(count_failed_trips(10, interval), 1);
+    EXPECT_EQ(count_failed_trips(10, interval), 0);
+    // The healthy shard refuses this one, and must still be preferred.
+    run_sql(kHub, fmt::format("CALL trip({})", GetParam()), {200ms, 8});
+    EXPECT_EQ(count_failed_trips(2, 0ms), 0);
     run_until(faults.get_repair_time() + 1s);
   }
+}
+
+TEST_P(HealthyShardTest, ClientUsesBothShardsAgainAfterAnOverload) {
+  start_storm(1s);
+  run_for(45s);
+  std::set<ShardIndex> homes;
+  for (int index = 0; index < 4; ++index) {
+    homes.insert(submit_sql(kHub, make_trip()).id.get_home_shard_index());
+  }
+  EXPECT_THAT(homes, testing::SizeIs(2));
 }
 
 TEST_P(HealthyShardTest, ReadAtAShardWithAFastClockBlocksNoSibling) {
