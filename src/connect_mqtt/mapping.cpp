@@ -18,6 +18,9 @@ using config::TomlValue;
 constexpr std::uint16_t kPlainPort = 1883;
 constexpr std::uint16_t kTlsPort = 8883;
 constexpr std::size_t kMaxTopicBytes = 65'535;
+constexpr std::string_view kSharePrefix = "$share/";
+/// A shorter stall is no reason to lose the messages of a reconnection.
+constexpr Duration kMinBacklogAge = std::chrono::milliseconds(500);
 
 bool is_valid_string(std::string_view text) {
   return !text.empty() && text.size() <= kMaxTopicBytes &&
@@ -101,7 +104,13 @@ ReadingMapping read_reading(TomlTable& entry, const TableLookup& find_table) {
   if (mosquitto_sub_topic_check(reading.topic_filter.c_str()) != MOSQ_ERR_SUCCESS) {
     topic.throw_error("must be a topic filter: + is a whole level, and # the whole last one");
   }
-  const std::size_t level_count = 1 + std::ranges::count(reading.topic_filter, '/');
+  const std::string filter = strip_share_prefix(reading.topic_filter);
+  const std::string prefix =
+      reading.topic_filter.substr(0, reading.topic_filter.size() - filter.size());
+  if (filter.empty() || prefix.ends_with("//") || prefix.find_first_of("+#") != std::string::npos) {
+    topic.throw_error("must have the form $share/GROUP/FILTER, with no + or # in GROUP");
+  }
+  const std::size_t level_count = 1 + std::ranges::count(filter, '/');
   const TablePointer table =
       read_table_name(entry.get_value("table"), program::TableKind::kReading, find_table);
   const TomlValue columns = entry.get_value("columns");
@@ -181,6 +190,14 @@ void read_commands(TomlTable& file, const TableLookup& find_table, Mapping& mapp
 
 }  // namespace
 
+std::string strip_share_prefix(const std::string& topic_filter) {
+  if (!topic_filter.starts_with(kSharePrefix)) {
+    return topic_filter;
+  }
+  const std::size_t separator = topic_filter.find('/', kSharePrefix.size());
+  return separator != std::string::npos ? topic_filter.substr(separator + 1) : "";
+}
+
 bool is_valid_topic(std::string_view topic) {
   return is_valid_string(topic) &&
          mosquitto_pub_topic_check2(topic.data(), topic.size()) == MOSQ_ERR_SUCCESS;
@@ -202,6 +219,13 @@ Mapping parse_mapping(std::string_view text, const std::string& file_name,
   });
   if (mapping.readings.empty() && mapping.commands.empty()) {
     throw config::ConfigError(file_name + ": needs a [[reading]] or a [[command]]");
+  }
+  for (const ReadingMapping& reading : mapping.readings) {
+    if (reading.uses_arrival()) {
+      std::optional<Duration>& max_age = mapping.broker.max_backlog_age;
+      max_age = std::min(max_age.value_or(Duration::max()),
+                         std::max(reading.row.table->valid_for, kMinBacklogAge));
+    }
   }
   return mapping;
 }

@@ -17,6 +17,11 @@ struct BrokerOptions {
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
+  /// Selects among the addresses of `host`.
+  std::size_t address_index = 0;
+  /// Set if a reading uses "arrival". A connection whose messages may have waited this long is
+  /// closed, which discards those that the broker still holds and that no clock here can date.
+  std::optional<Duration> max_backlog_age{};
 };
 
 struct Source {
@@ -34,6 +39,10 @@ struct ReadingMapping {
   RowMapping row;
   /// For each of `row.columns`.
   std::vector<Source> sources;
+
+  [[nodiscard]] bool uses_arrival() const {
+    return std::ranges::count(sources, Source::Kind::kArrival, &Source::kind) > 0;
+  }
 };
 
 /// One message for each insert or update.
@@ -62,6 +71,8 @@ Mapping parse_mapping(std::string_view text, const std::string& file_name,
 /// One line for the broker, and for each reading and command.
 std::string format_mapping(const Mapping& mapping);
 
+/// Returns the filter without the prefix "$share/GROUP/" of a shared subscription.
+std::string strip_share_prefix(const std::string& topic_filter);
 /// True if a message may be published to `topic`.
 bool is_valid_topic(std::string_view topic);
 

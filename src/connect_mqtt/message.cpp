@@ -123,6 +123,10 @@ Row decode_reading(const ReadingMapping& mapping, const Message& message, WallTi
     throw MessageError(fmt::format("the payload has {} bytes; the maximum is {}",
                                    message.payload.size(), kMaxPayloadBytes));
   }
+  if (message.is_retained && mapping.uses_arrival()) {
+    throw MessageError(
+        "the message is retained, so a bridge may have resent it, and \"arrival\" cannot date it");
+  }
   Row row = mapping.row.constants;
   std::optional<Json> document;
   for (std::size_t index = 0; index < mapping.sources.size(); ++index) {

@@ -18,6 +18,9 @@ struct MessageError : std::runtime_error {
 struct Message {
   std::string topic;
   std::string payload;
+  /// These two describe a received message.
+  bool is_retained = false;
+  WallTime arrived_at{};
 
   bool operator==(const Message&) const = default;
 };

@@ -1,5 +1,6 @@
 #include "connect_mqtt/message.h"
 
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <cmath>
@@ -72,6 +73,14 @@ TEST(MessageTest, NullAndNanAreMissingDataForEveryNumberAndBoolean) {
       EXPECT_TRUE(std::holds_alternative<double>(value) && std::isnan(std::get<double>(value)))
           << payload;
     }
+  }
+}
+
+TEST(MessageTest, MalformedSharedSubscriptionIsRejected) {
+  for (const char* filter : {"$share/feeds", "$share//meter/+", "$share/+/meter/+"}) {
+    const std::string reading = absl::StrReplaceAll(kMeterReading, {{"meter/+", filter}});
+    EXPECT_THAT([&] { parse_mapping("broker.host = 'b'\n" + reading, "m.toml", find_test_table); },
+                ThrowsMessage<config::ConfigError>(HasSubstr("$share/GROUP/FILTER")));
   }
 }
 

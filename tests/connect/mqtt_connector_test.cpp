@@ -148,6 +148,67 @@ TEST_F(MqttConnectorTest, PublishesReadingsBesideMalformedAndRetainedOnes) {
   EXPECT_THAT(read_output("connector"), HasSubstr("meter/+: timestamp error 1: a sample's age"));
 }
 
+class MqttArrivalTest : public MqttConnectorTest {
+ protected:
+  void start_feed(const std::string& topic_filter) {
+    start_connector("connector", "mqtt",
+                    fmt::format(R"(broker = {{ host = "127.0.0.1", port = {} }}
+        [[reading]]
+        topic = "{}"
+        table = "meter"
+        constants = {{ site = 0, label = "" }}
+        columns = {{ id = "topic:2", kw = "payload", sampled_at = "arrival" }})",
+                                port_, topic_filter));
+    wait_for_output("connector", "readings: connected");
+  }
+
+  void store_reading(int id) {
+    device_->publish_message({fmt::format("meter/{}", id), "1"});
+    ASSERT_TRUE(
+        wait_for_integer(fmt::format("SELECT count(*) FROM meter WHERE id + 0 = {}", id), 1));
+  }
+};
+
+TEST_F(MqttArrivalTest, MessageWithTheRetainFlagIsDropped) {
+  start_broker();
+  start_feed("meter/+");
+  run_tool(fmt::format("mosquitto_pub -h 127.0.0.1 -p {} -q 1 -r -t meter/1 -m 1", port_));
+  store_reading(2);
+  EXPECT_EQ(query_integer("SELECT count(*) FROM meter"), 1);
+  EXPECT_THAT(read_output("connector"), HasSubstr("the message is retained"));
+}
+
+TEST_F(MqttArrivalTest, PauseDoesNotRenewTheWaitingMessages) {
+  start_broker();
+  start_feed("meter/+");
+  programs_.at("connector").send_signal(SIGSTOP);
+  // More than a broker's default window of 20. The tool returns when the broker has them all.
+  run_tool(
+      fmt::format("mosquitto_pub -h 127.0.0.1 -p {} -q 1 -t meter/1 -m 1 --repeat 100", port_));
+  const Value published_at = get_client().get_site_time() + std::chrono::milliseconds(500);
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  programs_.at("connector").send_signal(SIGCONT);
+  store_reading(2);
+  EXPECT_EQ(commit_statement("SELECT sampled_at < $1 FROM meter WHERE site = 0 AND id = 1",
+                             {published_at})[0][0],
+            Value(true));
+}
+
+TEST_F(MqttArrivalTest, SharedSubscriptionDeliversReadings) {
+  start_broker();
+  start_feed("$share/feeds/meter/+");
+  store_reading(7);
+}
+
+TEST_F(MqttConnectorTest, ConnectsToABrokerThatRequiresAClientIdentifier) {
+  const std::uint16_t port = ports_.allocate_port();
+  start_broker(fmt::format(
+      "listener {} 127.0.0.1\nallow_anonymous true\nallow_zero_length_clientid false\n", port));
+  start_connector("connector", "mqtt",
+                  fmt::format("[broker]\nhost = '127.0.0.1'\nport = {}\n{}", port, kMeterReading));
+  EXPECT_NO_THROW(wait_for_output("connector", "readings: connected"));
+}
+
 TEST_F(MqttConnectorTest, AfterACrashSendsLiveCommandsAndReportsExpiredOnes) {
   start_broker();
   start_actuator("actuator");

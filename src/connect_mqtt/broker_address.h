@@ -1,0 +1,28 @@
+// Chooses among the addresses of a broker's name. An asynchronous connection of libmosquitto tries
+// only the first.
+#pragma once
+
+#include <boost/asio/ip/address.hpp>
+
+#include "connect_mqtt/mapping.h"
+
+namespace firmdb::connect::mqtt {
+
+/// Arguments of mosquitto_connect_bind() or mosquitto_connect_bind_async().
+struct BrokerAddress {
+  std::string host;
+  /// Empty: any.
+  std::string bind_address;
+  /// Only the blocking call, which tries each address of the bound family, reaches this one.
+  bool is_blocking = false;
+
+  bool operator==(const BrokerAddress&) const = default;
+};
+
+/// Blocks for the resolver. The result is empty after a failure, which the library then reports.
+std::vector<boost::asio::ip::address> resolve_host(const std::string& host);
+/// Selects `options.address_index`, modulo the number of `addresses`.
+BrokerAddress select_broker_address(const BrokerOptions& options,
+                                    const std::vector<boost::asio::ip::address>& addresses);
+
+}  // namespace firmdb::connect::mqtt
