@@ -6,6 +6,7 @@
 #include "backup/backup.h"
 #include "backup/definition_loader.h"
 #include "backup/row_loader.h"
+#include "backup/saved_ledgers.h"
 #include "net/descriptor.h"
 #include "program/executor.h"
 #include "program/value_text.h"
@@ -18,6 +19,10 @@ namespace {
 void verify_checksums(BackupReader reader) {
   while (reader.read_batch()) {
   }
+}
+
+void apply_script(Client& client, std::string script) {
+  session::get_or_throw(BlockingClient(client).apply_definitions(std::move(script)));
 }
 
 /// Returns the first shard that has had a definition.
@@ -116,8 +121,15 @@ std::vector<RowBatch> load_rows(Client& client, DefinitionLoader& definitions, B
       steps.push_back(std::move(*batch));
       continue;
     }
+    if (table == nullptr && batch->table == kLedgerTable) {
+      continue;
+    }
     if (table == nullptr) {
       throw std::runtime_error(fmt::format("the backup does not define table {}", batch->table));
+    }
+    if (table->kind == program::TableKind::kReading) {
+      definitions.load_sensors(*table, batch->rows);
+      continue;
     }
     if (table->id == program::kHoldOffsTable) {
       // A site takes the time from `started_at`, the last column, to the row's commit for a step
@@ -156,9 +168,11 @@ BackupSummary restore_backup(Client& client, const std::filesystem::path& path) 
   BackupSummary summary{header.timestamp, header.catalog.definitions.size(), 0,
                         list_warnings(header)};
   definitions.mark_sites_restored();
+  apply_script(client, fmt::format("CREATE ROLE {}", protocol::kRestoreMarkerRole));
   definitions.load_tables();
   try {
     definitions.load_other_definitions(load_rows(client, definitions, reader, summary));
+    apply_script(client, fmt::format("DROP ROLE {}", protocol::kRestoreMarkerRole));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format(
         "{}; the restore is incomplete: repeat it on empty data directories", error.what()));

@@ -55,7 +55,9 @@ class Core final : public ClientCore {
         options.start_time ? std::chrono::time_point_cast<Duration>(*options.start_time) : now;
     const MonotonicTime deadline = start + std::clamp(options.timeout, Duration{}, 2 * kMaxTimeout);
     const std::uint64_t nonce = next_nonce_.fetch_add(1, std::memory_order_relaxed);
-    const HomeShard& home = homes_.select_shard(options.home_shard ? *options.home_shard : nonce);
+    const HomeShard& home = options.home_shard
+                                ? homes_.select_shard(*options.home_shard)
+                                : homes_.select_safest_shard(nonce, options.criticality, now);
     const std::optional<WallTime> site_deadline = home.clock.get_steady_time(deadline);
     return {.id = TransactionId::make_for_client(home_, nonce, site_deadline.value_or(WallTime{}),
                                                  get_shard_index(home.id)),
@@ -140,6 +142,7 @@ class Core final : public ClientCore {
                                           !home->transactions.is_open(id)},
         adapt_callback(std::move(callback), [this, id, home](protocol::OutcomeReply& reply) {
           Decision& decision = reply.outcome.decision;
+          context_.observe_decision(id.get_home(), decision);
           if (decision.error.reason == Reason::kNoEffect && home != nullptr &&
               has_created(id, home->lost_ticket_count)) {
             decision = {Status::kOutcomeUnknown,
@@ -318,6 +321,14 @@ class Core final : public ClientCore {
     }
   }
 
+  void acknowledge_position(SiteId site, std::string cursor, StreamPosition position,
+                            Callback<std::optional<Error>> callback, Instant now) override {
+    context_.set_time(now.monotonic);
+    if (find_shard(site, 0, callback)) {
+      streams_.acknowledge_position(site, cursor, position, std::move(callback));
+    }
+  }
+
   void close(Instant now) override {
     context_.set_time(now.monotonic);
     publisher_.close();
@@ -479,6 +490,7 @@ class Core final : public ClientCore {
         context_.observe_timestamp(message.clock);
         streams_.handle_batch(shard, session, message);
       } else if constexpr (std::is_same_v<Message, protocol::PublishReply>) {
+        context_.observe_timestamp(message.clock);
         if (get_site(shard) == context_.get_options().home_site) {
           context_.observe_home_timestamp(message.clock);
         }
@@ -511,6 +523,11 @@ class Core final : public ClientCore {
     if (info.is_history_lost) {
       return;
     }
+    const bool was_unreachable = session.is_unreachable();
+    const bool has_resumed = session.update_outage(term, info);
+    if (!was_unreachable && session.is_unreachable()) {
+      publisher_.handle_outage();
+    }
     // The client would otherwise miss the rows and stream records of the shards that it lacks.
     if (const ShardIndex count = context_.get_shard_count(get_site(shard));
         !info.error && info.shard_count != count) {
@@ -521,13 +538,16 @@ class Core final : public ClientCore {
     }
     layout_report_ = {info.layout, context_.get_time() + std::clamp(info.hello_interval, Duration(),
                                                                     protocol::kMaxHelloInterval)};
-    const bool can_send = session.handle_leader_info(route, term, info);
+    const bool can_send = session.handle_leader_info(route, term, info) || has_resumed;
     HomeShard* const home = homes_.find_shard(shard);
     if (home != nullptr && info.is_leader && !info.error && term == session.get_leader_term()) {
-      context_.observe_catalog_version(info.catalog_version);
-      context_.set_catalog_writer(info.catalog_writer);
-      publisher_.refresh_routes();
+      if (!session.get_outage()) {
+        context_.observe_catalog_version(info.catalog_version);
+        context_.set_catalog_writer(info.catalog_writer);
+        publisher_.refresh_routes();
+      }
       home->clock.set_step_offset(session.get_step_offset().value_or(Duration()));
+      homes_.record_leader_info(*home, term, !info.hello_sent_at);
       if (info.hello_sent_at) {
         home->clock.add_sample(*info.hello_sent_at, info.steady_time, context_.get_time());
       } else if (!session.is_active()) {
@@ -566,6 +586,11 @@ class Core final : public ClientCore {
       return;
     }
     std::optional<Error> error = context_.use_home_session().get_rejection();
+    // The first transactions must not go to a shard that awaits its recovery beside a healthy one.
+    if (context_.use_home_session().get_outage() && !context_.has_site_outage(home_) &&
+        context_.get_time() < connect_expiry_) {
+      return;
+    }
     if (!error && !get_site_time(context_.get_time())) {
       if (context_.get_time() < connect_expiry_) {
         return;

@@ -32,6 +32,8 @@ class Context {
   /// its first one.
   [[nodiscard]] ShardId select_shard(SiteId site) const;
   ShardSession& use_home_session() { return use_session(select_shard(options_.home_site)); }
+  /// True if every shard of `site` has ShardSession::get_outage().
+  bool has_site_outage(SiteId site);
   /// Returns nullptr unless `peer` is a replica of a shard with a session.
   ShardSession* find_session(PeerId peer);
   void update_replicas(const Topology& topology);
@@ -91,6 +93,13 @@ class Context {
     min_timestamp_ = std::max(min_timestamp_, timestamp);
   }
   [[nodiscard]] Timestamp get_min_timestamp() const { return min_timestamp_; }
+  /// The same for a `decision` of a transaction of `site`, if it is a commit.
+  void observe_decision(SiteId site, const Decision& decision) {
+    if (decision.status == Status::kCommitted) {
+      site == options_.home_site ? observe_home_timestamp(decision.timestamp)
+                                 : observe_timestamp(decision.timestamp);
+    }
+  }
   /// The same for a commit or a sample at the home site.
   void observe_home_timestamp(Timestamp timestamp) {
     observe_timestamp(timestamp);

@@ -5,13 +5,14 @@
 namespace firmdb::client {
 namespace {
 
-/// `decode` fills a Record from its bytes and returns a DeliveryStatus.
+/// `decode` fills a Record from its shard and bytes, and returns a DeliveryStatus.
 template <typename Record, typename Decode>
 StreamSink make_sink(StreamHandler<Record> handler, Decode decode) {
   auto deliver = [on_record = std::move(handler.on_record), decode](
-                     ByteView bytes, absl::FunctionRef<std::uint64_t()> take_sequence) {
+                     ShardId shard, ByteView bytes,
+                     absl::FunctionRef<std::uint64_t()> take_sequence) {
     Record record;
-    const DeliveryStatus status = decode(bytes, record);
+    const DeliveryStatus status = decode(shard, bytes, record);
     if (status == DeliveryStatus::kDelivered) {
       invoke_if_set(on_record, take_sequence(), std::move(record));
     }
@@ -22,14 +23,26 @@ StreamSink make_sink(StreamHandler<Record> handler, Decode decode) {
           std::move(handler.on_error), std::move(handler.on_position)};
 }
 
-template <typename T>
-DeliveryStatus decode_in_place(ByteView bytes, T& value) {
+DeliveryStatus decode_outcome(ShardId /*shard*/, ByteView bytes, Outcome& outcome) {
   ByteReader reader(bytes);
-  decode_from(reader, value);
+  decode_from(reader, outcome);
   return reader.has_failed() ? DeliveryStatus::kMalformed : DeliveryStatus::kDelivered;
 }
 
-DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteView bytes,
+/// Reads what follows the row of a protocol::ChangeRecord. `step_offset` is the shard's present
+/// one.
+void decode_trailer(ByteReader& reader, Duration step_offset, Change& change) {
+  if (reader.is_at_end()) {
+    return;
+  }
+  change.criticality = std::min(reader.read_byte(), kMaxCriticality);
+  const auto present_offset = static_cast<std::uint64_t>(step_offset.count());
+  const std::uint64_t commit_offset = reader.is_at_end() ? 0 : reader.read_varint();
+  change.backward_step = Duration(present_offset - std::min(commit_offset, present_offset));
+  change.deadline -= change.backward_step;
+}
+
+DeliveryStatus decode_change(Context& context, TableCache& tables, ShardId shard, ByteView bytes,
                              Change& change) {
   const auto record = decode_bytes<protocol::ChangeRecord>(bytes);
   if (!record) {
@@ -38,17 +51,25 @@ DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteV
   const auto table = tables.find_table_name(record->table);
   // Like readings, changes do not wait for another client's DDL.
   if (!table || tables.is_outdated()) {
-    tables.refresh_tables(home);
+    tables.refresh_tables(context.get_options().home_site);
   }
   if (!table) {
-    tables.refresh_tables(site);
+    tables.refresh_tables(get_site(shard));
     return DeliveryStatus::kRetryLater;
   }
   change = {record->transaction, record->timestamp, record->deadline, std::string(*table),
             record->is_delete};
-  const DeliveryStatus status = decode_in_place(record->row, change.row);
-  tables.pad_row(record->table, change.row);
-  return status;
+  ByteReader reader(record->row);
+  decode_from(reader, change.row);
+  decode_trailer(reader, context.use_session(shard).get_step_offset().value_or(Duration()), change);
+  if (change.row.empty()) {
+    // An update of a dropped table, which the cache may still have.
+    change.table.clear();
+  } else {
+    change.definition = tables.find_definition(record->table);
+    tables.pad_row(record->table, change.row);
+  }
+  return reader.has_failed() ? DeliveryStatus::kMalformed : DeliveryStatus::kDelivered;
 }
 
 }  // namespace
@@ -56,18 +77,18 @@ DeliveryStatus decode_change(TableCache& tables, SiteId site, SiteId home, ByteV
 void StreamTable::follow_outcomes(StreamId id, const StreamOptions& options,
                                   StreamHandler<Outcome> handler) {
   add_stream(id, protocol::StreamKind::kOutcomes, options,
-             make_sink(std::move(handler), decode_in_place<Outcome>));
+             make_sink(std::move(handler), decode_outcome));
 }
 
 void StreamTable::follow_changes(StreamId id, const StreamOptions& options,
                                  StreamHandler<Change> handler) {
   const SiteId site = options.site.value_or(context_.get_options().home_site);
-  if (!context_.check_site(site)) {
+  if (!context_.check_site(site) && (tables_.is_empty() || tables_.is_outdated())) {
     tables_.refresh_tables(site);
   }
   add_stream(id, protocol::StreamKind::kChanges, options,
-             make_sink(std::move(handler), [this, site](ByteView bytes, Change& change) {
-               return decode_change(tables_, site, context_.get_options().home_site, bytes, change);
+             make_sink(std::move(handler), [this](ShardId shard, ByteView bytes, Change& change) {
+               return decode_change(context_, tables_, shard, bytes, change);
              }));
 }
 
@@ -119,6 +140,14 @@ void StreamTable::add_stream(StreamId id, protocol::StreamKind kind, const Strea
     cursor =
         merged_cursors_.try_emplace({site, options.cursor}, std::make_shared<CursorPositions>())
             .first->second;
+    sink.confirm_cursor = [this, id, site, name = options.cursor](const StreamPosition& position) {
+      // After an error, the next subscription may report a gap without need.
+      send_cursor_update(site, name, position, [this, id](const std::optional<Error>&) {
+        if (const auto found = streams_.find(id); found != streams_.end()) {
+          found->second.handle_confirmation();
+        }
+      });
+    };
   }
   streams_.try_emplace(id, context_, site, subscription, options.start_position, std::move(cursor),
                        std::move(sink));
@@ -205,16 +234,51 @@ void StreamTable::acknowledge_merged_cursor(SiteId site, const std::string& curs
                           sequence, cursor, site)});
     return;
   }
-  const auto results = collect_first_error(
-      update->size(), [positions = found->second, sequence, update,
-                       callback = std::move(callback)](std::optional<Error>&& error) {
-        if (!error) {
-          positions->confirm_update(sequence + 1, *update);
-        }
-        invoke_if_set(callback, std::move(error));
-      });
-  for (std::size_t index = 0; index < update->size(); ++index) {
-    if (const std::uint64_t next_sequence = (*update)[index]; next_sequence == 0) {
+  store_position(site, cursor, sequence + 1, *update, std::move(callback));
+}
+
+void StreamTable::acknowledge_position(SiteId site, const std::string& cursor,
+                                       const StreamPosition& position,
+                                       Callback<std::optional<Error>> callback) {
+  const auto found = merged_cursors_.find({site, cursor});
+  const std::optional<std::uint64_t> next_sequence =
+      found != merged_cursors_.end() ? found->second->find_sequence(position) : std::nullopt;
+  if (context_.get_shard_count(site) == 1 && position.size() == 1) {
+    update_cursor(site, cursor, position.front() - 1, std::move(callback));
+  } else if (std::optional<Error> error = check_acknowledgement(site, cursor)) {
+    context_.defer_callback(std::move(callback), std::move(error));
+  } else if (!next_sequence) {
+    context_.defer_callback(
+        std::move(callback),
+        Error{Reason::kInvalidRequest,
+              fmt::format("position must have a number for each of the {} shards of site {}, and "
+                          "this client must have followed cursor \"{}\" there",
+                          context_.get_shard_count(site), site, cursor)});
+  } else {
+    store_position(site, cursor, *next_sequence, found->second->make_update(position),
+                   std::move(callback));
+  }
+}
+
+void StreamTable::store_position(SiteId site, const std::string& cursor,
+                                 std::uint64_t next_sequence, const StreamPosition& update,
+                                 Callback<std::optional<Error>> callback) {
+  send_cursor_update(site, cursor, update,
+                     [positions = merged_cursors_.at({site, cursor}), next_sequence, update,
+                      callback = std::move(callback)](std::optional<Error>&& error) {
+                       if (!error) {
+                         positions->confirm_update(next_sequence, update);
+                       }
+                       invoke_if_set(callback, std::move(error));
+                     });
+}
+
+void StreamTable::send_cursor_update(SiteId site, const std::string& cursor,
+                                     const StreamPosition& update,
+                                     Callback<std::optional<Error>> callback) {
+  const auto results = collect_first_error(update.size(), std::move(callback));
+  for (std::size_t index = 0; index < update.size(); ++index) {
+    if (const std::uint64_t next_sequence = update[index]; next_sequence == 0) {
       context_.defer_callback(results.get_callback(index), std::optional<Error>());
     } else {
       requests_.submit_command(

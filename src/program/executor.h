@@ -37,6 +37,8 @@ class ReadSource {
 struct Invocation {
   std::string procedure;
   Row arguments;
+  /// The rules whose immediate or deferred actions have led to the call.
+  std::vector<RuleId> inline_rules;
 };
 
 /// A parallel or sequential child. Immediate and deferred children run inside execute_program().
@@ -98,6 +100,9 @@ struct Effects {
   bool owns_hold_off = false;
   /// See ExecutionContext::skips_inserts.
   bool has_skipped_insert = false;
+  /// A prediction has chosen a branch or has fired a rule, so exact reads may need other rows. It
+  /// is valid whatever the run's status.
+  bool has_predicted_branch = false;
   std::vector<ArmingChange> arming_changes;
   /// The cells of the result that are NULL in place of a Write::returned_columns value.
   ReturnedTotals returned;

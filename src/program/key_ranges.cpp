@@ -7,6 +7,7 @@
 #include "program/evaluator.h"
 #include "program/history_scan.h"
 #include "program/key.h"
+#include "program/listed_keys.h"
 #include "program/operators.h"
 #include "program/template_recorder.h"
 
@@ -378,7 +379,11 @@ bool plan_reads(Execution& execution, const Scan& scan, ReadPlan& plan) {
   if (!scan.is_for_update) {
     narrow_ranges(execution, *scan.table, scan.columns, false, plan);
   }
-  return true;
+  return scan.listed_keys.empty() || append_listed_reads(execution, scan, plan);
+}
+
+UsedColumns make_column_filter(const Table& table, ColumnMask columns) {
+  return {columns | get_key_mask(table) | get_column_bit(table.site_column)};
 }
 
 bool narrow_ranges(const Execution& execution, const Table& table, ColumnMask columns,
@@ -389,8 +394,7 @@ bool narrow_ranges(const Execution& execution, const Table& table, ColumnMask co
   bool has_range = false;
   for (PlannedRead& read : plan) {
     if (!read.request.range.is_point()) {
-      read.request.sample_filter =
-          UsedColumns{columns | get_key_mask(table) | get_column_bit(table.site_column)};
+      read.request.sample_filter = make_column_filter(table, columns);
       read.request.is_for_update = is_for_update;
       has_range = true;
     }

@@ -31,7 +31,7 @@ bool decide_rule(Execution& execution, const Rule& rule, const LazyUpdate& updat
     holds = combine_conditions(execution, Operation::kAnd,
                                make_speculative(execution, *update.row, update.found), holds);
   }
-  holds = decide_condition(execution, holds, false);
+  holds = decide_condition(execution, holds, false, false);
   // An error counts only if the row exists, and that of a separate rule does not abort the writer.
   execution.is_error_speculative = execution.error.has_value();
   return holds.is_boolean(true) && !execution.error;
@@ -87,10 +87,10 @@ void fire_update_rules(Execution& execution, const LazyUpdate& update) {
       execution.recorder->reject_path();
     } else if (const TriggerCall& action = rule->code->action; action.is_inline()) {
       // An immediate child takes symbolic arguments.
-      run_trigger_call(execution, action,
-                       action.coupling == Coupling::kImmediate
-                           ? update.cells
-                           : resolve_action_cells(execution, *rule, update));
+      run_inline_rule(execution, *rule,
+                      action.coupling == Coupling::kImmediate
+                          ? update.cells
+                          : resolve_action_cells(execution, *rule, update));
     } else if (const Datum* const cells = resolve_action_cells(execution, *rule, update);
                !execution.error) {
       fire_separate_rule(execution, *rule, nullptr, cells);

@@ -85,7 +85,8 @@ struct LeaderInfo {
   WallTime steady_time;
   /// The latest compiled version. A client that knew a newer one would wait for its compilation.
   program::CatalogVersion catalog_version = 0;
-  /// Set if the Hello was rejected.
+  /// Set if the Hello was rejected. With Reason::kSiteUnreachable it was accepted, but the shard
+  /// awaits its recovery: this leader refuses or ignores all but an administrator's requests.
   std::optional<Error> error;
   /// A request to commit with less time left cannot succeed, and a failover could delay its answer
   /// beyond kAnswerGrace. The client does not send it.
@@ -152,7 +153,7 @@ struct PublishReply {
   std::vector<std::uint32_t> early_indexes;
   /// The ignored rows that had expired.
   std::uint32_t expired_count = 0;
-  /// At a site with several shards: at least the versions of the rows. The client's next
+  /// At least the versions of the rows, or 0 from an earlier release. The client's next
   /// transaction may run at a shard whose clock is behind.
   Timestamp clock{};
   /// The client should send fewer requests for this table.
@@ -317,7 +318,8 @@ struct ChangeRecord {
   Timestamp timestamp{};
   WallTime deadline;
   bool is_delete = false;
-  /// A program::EncodedRow.
+  /// A program::EncodedRow. From cluster version 8 on, varints follow it, which earlier clients do
+  /// not read: the transaction's criticality, and the shard's step offset in microseconds unless 0.
   ByteView row;
 };
 
@@ -337,6 +339,16 @@ struct Subscribe {
   program::CatalogVersion catalog_version = 0;
   bool is_cursor_open = false;
 };
+
+/// StreamBatch::hidden_count in the answer to the opening of a cursor. At a site with several
+/// shards, a new cursor is unconfirmed until its first UpdateCursor.
+struct CursorState {
+  enum : std::uint8_t { kConfirmed, kCreatedByThisRequest, kUnconfirmed };
+};
+
+/// A role of this name exists while `firmdb restore` runs. Restored rows are no new changes, so
+/// sites then have no cursors and no subscriptions of the change stream.
+inline constexpr std::string_view kRestoreMarkerRole = "firmdb_restore_in_progress";
 
 /// Answered by Acknowledgement once the change is replicated.
 struct UpdateCursor {
@@ -488,7 +500,8 @@ inline constexpr std::int64_t kShardNumberStep = 1'000'000'000'000'000;
 /// An administrator's Scan of this name, which is no identifier of a table, reads the episodes.
 inline constexpr std::string_view kEpisodeTable = "firmdb episodes";
 
-/// The values of a row of kEpisodeTable. The sensor's primary key follows them.
+/// The values of a row of kEpisodeTable. The sensor's primary key follows them. In RestoreEpisodes,
+/// a row whose kRule is NULL is a sensor, and its kState is its last sample.
 struct EpisodeColumn {
   enum : std::uint8_t { kSite, kRule, kTable, kState, kFirstKeyColumn };
 };

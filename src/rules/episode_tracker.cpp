@@ -87,6 +87,21 @@ bool has_unreported_failure(const state::EpisodeProgress& progress) {
          });
 }
 
+bool has_failed_with(const state::EpisodeProgress& progress, Reason reason) {
+  const auto has_reason = [&](const state::MemberResults& results) {
+    return results.failure && results.failure->reason == reason;
+  };
+  return has_reason(progress.root) ||
+         std::ranges::any_of(progress.keys, has_reason, &state::KeyProgress::results);
+}
+
+/// Whether the latest firing may have been superseded. Only until_committed keeps the reason.
+bool was_superseded(const Rule& rule, const state::EpisodeProgress& progress) {
+  return rule.repeat == RepeatPolicy::kUntilCommitted
+             ? has_failed_with(progress, Reason::kSuperseded)
+             : progress.root.has_due_mark();
+}
+
 /// Whether only probes end the episodes of `rule`.
 bool depends_on_probes(const Rule& rule) {
   return rule.event == program::RuleEvent::kReading &&
@@ -117,6 +132,11 @@ bool EpisodeTracker::awaits_reset(const state::Episode& episode, const RowEvent&
   const Rule* rule = event.catalog.rules->find_rule(episode.rule);
   if (rule == nullptr || !rule->is_enabled || rule->table != event.table.id) {
     return false;
+  }
+  if (episode.restored_at != WallTime() && rule->uses_previous_sample &&
+      cells_[event.table.columns.size() + event.table.time_column].is_null()) {
+    // A backup before format 4 has no OLD row.
+    return true;
   }
   if (!rule->code->inputs) {
     return !program::is_reset_due(*rule, cells_.data());
@@ -175,14 +195,16 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   order_.on_episode_ended(key, rule);
   reporter_.on_episode_ended(key, rule);
   idle_keys_.on_episode_ended(key, rule);
-  if (!deferred_probes_.empty()) [[unlikely]] {
+  if (!deferred_probes_.empty() || !aged_retries_.empty()) [[unlikely]] {
     deferred_probes_.erase(EpisodeId(key, rule));
+    aged_retries_.erase(EpisodeId(key, rule));
   }
 }
 
 void EpisodeTracker::end_episodes(ByteView key, WallTime time) {
   if (const state::RowEpisodes* row = view_.find_episodes(key)) {
-    const bool has_reported = context_.state.rows.sensors.find_latest(key).timestamp != Timestamp{};
+    const bool has_reported =
+        context_.state.rows.sensors.find_latest(key).timestamp > state::kRestoredSampleVersion;
     for (const state::Episode& episode : std::vector(row->episodes.begin(), row->episodes.end())) {
       // An episode from a backup precedes its sensor's first sample.
       if (episode.started_at > time && (has_reported || episode.restored_at == WallTime())) {
@@ -378,6 +400,7 @@ bool EpisodeTracker::end_unmatched_episodes(const RowEvent& event) {
     }
     if (awaits_reset(episode, event)) {
       is_any_open = true;
+      order_.on_condition_unmatched(event.key, episode.rule);
     } else {
       ended_rules.push_back(episode.rule);
     }
@@ -497,9 +520,14 @@ std::optional<state::Firing> EpisodeTracker::make_probe(const Rule& rule,
                                                         const RowEvent& event) {
   SensorFiring root;
   if (limiter_.try_skip_firing(rule, event.table, get_cells(rule), event.key,
-                               FiringLimiter::Work::kProbe) ||
-      make_root(rule, event, &episode, RootKind::kProbe, root)) {
+                               FiringLimiter::Work::kProbe)) {
     return std::nullopt;
+  }
+  if (std::optional<Error> error = make_root(rule, event, &episode, RootKind::kProbe, root)) {
+    // It fails with that error when it runs, and is reported like any failed probe.
+    program::FiringOptions options = root.firing.lineage.decode_options();
+    options.error = std::move(error);
+    root.firing.lineage.set_options(options);
   }
   context_.node.metrics.increment(site::Counter::kEpisodeProbes);
   root.firing.episode = make_root_link(event.key, rule, episode);
@@ -600,7 +628,7 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
                                                      txn::FiringOrigin& origin) const {
   const std::string name = fmt::format(
       "{} for {}", rule.name, program::format_key(event.table, context_.get_site(), event.key));
-  const WallTime started_at = episode != nullptr ? episode->started_at : event.time;
+  const WallTime started_at = episode != nullptr ? episode->get_original_start() : event.time;
   program::HoldOff hold_off{context_.get_site(), name,
                             fmt::format("{} since {}", name, program::format_timestamp(started_at)),
                             origin.event_time + rule.hold_off};
@@ -619,6 +647,14 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
       limiter_.try_skip_keys(rule, get_cells(rule))) {
     return;
   }
+  SensorFiring root{.is_repeat = is_repeat,
+                    .replaces_first_firing = is_repeat && rule.repeat == RepeatPolicy::kOnce,
+                    .has_condition = rule.depends_on_sample};
+  if (is_repeat) {
+    const state::EpisodeProgress& progress = view_.find_episode(event.key, rule.id)->progress;
+    root.is_due = rule.repeat != RepeatPolicy::kInterval || !progress.may_have_written();
+    root.replaces_superseded_firing = root.is_due && was_superseded(rule, progress);
+  }
   const site::LogWriter::AtomicGroup group(context_.log);
   view_.append_record(
       {event.key, rule.id, event.time,
@@ -626,8 +662,6 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   const state::Episode* episode = rule.repeat == RepeatPolicy::kUntilCommitted
                                       ? view_.find_episode(event.key, rule.id)
                                       : nullptr;
-  SensorFiring root{.is_repeat = is_repeat,
-                    .replaces_first_firing = is_repeat && rule.repeat == RepeatPolicy::kOnce};
   std::optional<Error> error = make_root(rule, event, episode, RootKind::kFiring, root);
   state::Firing& firing = root.firing;
   if (episode != nullptr) {
@@ -691,8 +725,9 @@ void EpisodeTracker::check_newest_sample(const program::Catalog& catalog, ByteVi
     return;
   }
   Row row = *program::decode_last_data(*table, latest.row);
-  const RowEvent event{catalog,    *table,          program::RuleEvent::kReading, key, row,
-                       sampled_at, latest.timestamp};
+  const RowEvent event{
+      catalog, *table,    program::RuleEvent::kReading, key, row, sampled_at, latest.timestamp,
+      false,   sampled_at};
   if (needs_sample_history(event)) {
     if (auto history = find_sample_history(context_.state.rows, *table, key, row,
                                            context_.node.get_steady_time())) {
@@ -771,8 +806,27 @@ void EpisodeTracker::review_episode(const program::Catalog& catalog, ByteView ke
   if (!compiled->depends_on_sample && compiled->event == program::RuleEvent::kReading &&
       progress.has_only_omitted_failures() && !order_.has_family(key, rule)) {
     end_episode(key, rule);
+  } else if (has_failed_with(progress, Reason::kDeadlineMissed)) {
+    retry_missed_deadline(catalog, key, rule, last_fired_at);
+    return;
   }
   check_newest_sample(catalog, key, rule, last_fired_at);
+}
+
+// A stored sample has used up a part of its deadline. If each retry took one, each could miss its
+// deadline while the fresh samples are skipped. So every other retry waits for the next sample.
+void EpisodeTracker::retry_missed_deadline(const program::Catalog& catalog, ByteView key,
+                                           program::RuleId rule, WallTime last_fired_at) {
+  const EpisodeId id(key, rule);
+  if (const auto aged = aged_retries_.find(id);
+      aged != aged_retries_.end() && aged->second == last_fired_at) {
+    return;
+  }
+  check_newest_sample(catalog, key, rule, last_fired_at);
+  if (const state::Episode* episode = view_.find_episode(key, rule);
+      episode != nullptr && episode->last_fired_at != last_fired_at) {
+    aged_retries_[id] = episode->last_fired_at;
+  }
 }
 
 // The previous leader may have failed between a firing's outcome and the next check.

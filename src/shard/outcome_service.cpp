@@ -1,11 +1,10 @@
 #include "shard/outcome_service.h"
 
 #include "base/timestamp.h"
-#include "program/key.h"
-#include "program/rule_index.h"
-#include "program/rule_set.h"
 #include "shard/id_fence.h"
+#include "shard/state_restore.h"
 #include "shard/stream_access.h"
+#include "state/late_results.h"
 
 namespace firmdb::shard {
 namespace {
@@ -14,27 +13,6 @@ namespace {
 bool is_fenced(const site::LeaderContext& context, const TransactionId& id) {
   const std::string* role = context.state.outcomes.client_roles.find(id.get_client_deadline(), id);
   return role != nullptr && role->empty();
-}
-
-/// The restored rows have the effects of the timers' firings in the period of the backup. A restore
-/// creates the timer rules disabled.
-void skip_timer_periods(site::LeaderContext& context, const program::Catalog& catalog,
-                        WallTime backup_time) {
-  const program::Key key = program::make_table_prefix(program::kTimerTable);
-  program::RuleIndex index;
-  for (const program::Rule* rule : catalog.rules->list_rules()) {
-    if (rule->event == program::RuleEvent::kTimer && !rule->is_enabled) {
-      index.add_rule(*rule);
-    }
-  }
-  // Episodes of the other sites' rules would slow every timer event here.
-  const std::array cells{program::to_datum(Value(std::int64_t{context.get_site()})),
-                         program::to_datum(Value(backup_time))};
-  std::vector<const program::Rule*> rules;
-  index.find_candidates(program::RuleEvent::kTimer, cells.data(), rules);
-  for (const program::Rule* rule : rules) {
-    context.log.append_record(state::EpisodeRecord{key, rule->id, backup_time});
-  }
 }
 
 }  // namespace
@@ -57,7 +35,12 @@ Decision OutcomeService::explain_missing_outcome(const TransactionId& id, WallTi
                   "the id is mistyped"}};
   }
   // The client that created an id knows whether it did so before the restore.
-  if (!is_closed && id.get_client_deadline() <= outcomes.max_restored_deadline) {
+  // No source proves how far a lost predecessor's steady time was ahead.
+  const bool may_be_of_predecessor =
+      context_.state.recovery.disk_incarnation != 0 &&
+      !context_.node.is_plausible_deadline(context_.node.get_deadline(id));
+  if (!is_closed &&
+      (id.get_client_deadline() <= outcomes.max_restored_deadline || may_be_of_predecessor)) {
     return {.error = {Reason::kNotRetained,
                       "the transaction may precede the site's restore, and a backup has no "
                       "outcomes"}};
@@ -92,6 +75,12 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
        refusal = caller.refusal != nullptr ? caller.refusal->message : std::string()] {
         std::optional<Outcome> outcome = context_.state.outcomes.find_outcome(request.id);
         const bool is_in_stream = outcome.has_value();
+        if (outcome && outcome->decision.error.reason == Reason::kResultUnavailable &&
+            !state::is_result_awaited(context_.state, request.id)) {
+          outcome->decision.error.message =
+              "the transaction has committed, but the site no longer retains the values of its "
+              "RETURNING clause";
+        }
         if (!is_in_stream && !request.id.is_from_client() &&
             can_read_table(*role, program::kEventsTable) &&
             coordinator_.find_transaction(request.id) == nullptr) {
@@ -110,7 +99,8 @@ void OutcomeService::handle_get_outcome(const Caller& caller, const protocol::Ge
         } else if (is_in_stream &&
                    get_access(*role, *catalog, context_.state, protocol::StreamKind::kOutcomes,
                               context_.state.outcomes.find_sequence(request.id).value()) !=
-                       Access::kVisible) {
+                       Access::kVisible &&
+                   !state::is_late_owner(context_.state.outcomes, request.id, role->name)) {
           // Whoever knows a client's id may learn how the transaction ended, but not its data.
           const Decision& full = outcome->decision;
           outcome = {.info = {request.id},
@@ -141,7 +131,11 @@ void OutcomeService::handle_mark_restored(const Caller& caller,
     const WallTime backup_time = to_time(request.backup_timestamp);
     context_.log.append_record(
         state::RestoreRecord{std::max(context_.node.get_steady_time(), backup_time + kMaxTimeout)});
-    skip_timer_periods(context_, *caller.catalog, std::min(backup_time, context_.node.now.wall));
+    // The restored rows have the effects of the timers' firings in the period of the backup. A
+    // restore creates the timer rules disabled.
+    skip_timer_periods(context_, *caller.catalog, std::min(backup_time, context_.node.now.wall),
+                       false);
+    discard_histories(context_, *caller.catalog);
   } else {
     reply.error = caller.make_denial("restore a backup");
   }

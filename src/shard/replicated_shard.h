@@ -7,6 +7,7 @@
 #include "shard/leader.h"
 #include "shard/link_checker.h"
 #include "shard/shard.h"
+#include "shard/sibling_monitor.h"
 #include "shard/stored_data.h"
 #include "shard/version_tracker.h"
 #include "site/failover_buffer.h"
@@ -33,7 +34,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   void begin_shutdown() override { replica_.begin_shutdown(); }
 
   // shard_recovery.cpp
-  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) const override;
+  [[nodiscard]] Bytes encode_fence_notice(ShardId shard) override;
   void handle_fence_notice(ShardId sender, ByteView notice, Instant now) override;
 
   // shard_status.cpp
@@ -48,7 +49,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
  private:
   /// What precedes the creation of `leader_` in a term whose first entry is applied.
   struct Takeover {
-    /// The neighbors that have sent no echo.
+    /// The neighbors and siblings that have sent no echo.
     std::vector<ShardId> awaited_shards;
     MonotonicTime echo_deadline;
     MonotonicTime next_request_at;
@@ -112,6 +113,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
 
   // shard_recovery.cpp
   void adopt_fences();
+  void describe_predecessor_call(std::vector<std::string>& warnings) const;
   [[nodiscard]] bool is_later_generation(ShardId shard, state::PeerIdentity identity) const;
   [[nodiscard]] bool is_same_shard(ShardId shard, state::PeerIdentity identity) const;
   /// Returns false, and has no effect, unless `report` names a later generation of this shard.
@@ -121,6 +123,11 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool handle_later_generation(ShardId sender, const site::Envelope& envelope);
   /// True if a recovery requires that `message` has no effect.
   [[nodiscard]] bool is_excluded_by_recovery(const site::Message& message) const;
+  /// Returns why the shard counts as having no leader, if this replica leads it while it needs
+  /// `firmdb site recover` or is being recovered.
+  [[nodiscard]] std::optional<Error> find_outage() const;
+  /// Tells the clients when find_outage() changes. Requires `leader_`.
+  void announce_outage();
   void handle_recovery_step(PeerId peer, const Login& login, const protocol::RecoveryStep& step);
 
   // shard_takeover.cpp
@@ -191,6 +198,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   RecordExtension extension_;
   site::SiteRouter router_{node_};
   LinkChecker link_checker_{node_, router_};
+  SiblingMonitor sibling_monitor_;
   site::FailoverBuffer failover_buffer_;
   PredecessorCheck predecessor_check_;
   ProgramCache programs_;
@@ -223,6 +231,8 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   bool is_rollback_suspected_ = false;
   /// The latest report of a later generation. A new `leader_` handles it before any request.
   std::optional<FenceReport> fence_report_;
+  /// The last call of encode_fence_notice() for a recovered shard.
+  std::optional<std::pair<ShardId, MonotonicTime>> predecessor_call_;
   /// The run for which `leader_` has appended an acceptance.
   std::optional<state::RunId> accepted_run_;
   /// What `leader_` announces while the log of an earlier format has no branch, or 0.
@@ -231,6 +241,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
   /// The latest term that the connected clients were told of.
   state::Term announced_term_{};
   program::CatalogWriter announced_writer_;
+  bool has_announced_outage_ = false;
   /// The term of announce_election(), until this replica serves.
   std::optional<state::Term> elected_term_;
   /// The clients' messages that arrived while is_awaiting_first_commit(), and their total size.

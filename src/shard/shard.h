@@ -36,6 +36,8 @@ struct ShardOptions {
   bool should_clear_rollback = false;
   /// A site on new or copied files serves although a neighbor has not confirmed them.
   bool accepts_unverified_files = false;
+  /// A majority of the sites takes first definitions, although others know their predecessors.
+  bool is_new_cluster = false;
   /// An empty site takes the incarnation that sites of data format 2 expect after their upgrade.
   bool is_added_at_upgrade = false;
   /// Equal for processes whose monotonic clocks have the same origin. Empty if it is unknown.
@@ -71,7 +73,7 @@ class Shard : public Actor {
   virtual void begin_shutdown() = 0;
   /// What a node of `shard` must learn although it gets no session: the generation that a recovery
   /// has given that shard. Empty if it has none.
-  [[nodiscard]] virtual Bytes encode_fence_notice(ShardId shard) const = 0;
+  [[nodiscard]] virtual Bytes encode_fence_notice(ShardId shard) = 0;
   /// `notice` is the authenticated result of encode_fence_notice() at a node of `sender`.
   virtual void handle_fence_notice(ShardId sender, ByteView notice, Instant now) = 0;
 

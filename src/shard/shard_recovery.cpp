@@ -17,10 +17,24 @@ bool ReplicatedShard::is_same_shard(ShardId shard, state::PeerIdentity identity)
   return known == 0 || known == state::to_incarnation(identity);
 }
 
-Bytes ReplicatedShard::encode_fence_notice(ShardId shard) const {
-  return shard != node_.id.get_shard() && state_->recovery.get_generation(shard) != 0
-             ? encode_bytes(router_.get_identity(shard))
-             : Bytes();
+Bytes ReplicatedShard::encode_fence_notice(ShardId shard) {
+  if (shard == node_.id.get_shard() || state_->recovery.get_generation(shard) == 0) {
+    return {};
+  }
+  predecessor_call_ = {shard, node_.now.monotonic};
+  return encode_bytes(router_.get_identity(shard));
+}
+
+void ReplicatedShard::describe_predecessor_call(std::vector<std::string>& warnings) const {
+  constexpr Duration kWarningDuration = std::chrono::minutes(10);
+  if (predecessor_call_ && node_.now.monotonic < predecessor_call_->second + kWarningDuration) {
+    warnings.push_back(fmt::format(
+        "a node of site {} has called from an unlisted address since that site's recovery: if it "
+        "is "
+        "an old one, it may have acknowledged commits that the cluster lacks, so keep its "
+        "directory",
+        predecessor_call_->first));
+  }
 }
 
 void ReplicatedShard::handle_fence_notice(ShardId sender, ByteView notice, Instant now) {
@@ -47,6 +61,11 @@ bool ReplicatedShard::handle_fence_report(FenceReport report) {
 }
 
 bool ReplicatedShard::handle_later_generation(ShardId sender, const site::Envelope& envelope) {
+  // A shard that knows a predecessor never confirms these files, which have no data to lose.
+  if (takeover_ && state_->catalog.get_version() == 0 && envelope.receiver_incarnation != 0 &&
+      !is_same_shard(node_.id.get_shard(), envelope.receiver_incarnation)) [[unlikely]] {
+    takeover_->echo_deadline = node_.now.monotonic;
+  }
   if (handle_fence_report({sender, envelope.receiver_incarnation})) {
     return true;
   }
@@ -77,6 +96,29 @@ bool ReplicatedShard::is_excluded_by_recovery(const site::Message& message) cons
          is_orphaned(*state_, resolve->resolution.block);
 }
 
+std::optional<Error> ReplicatedShard::find_outage() const {
+  if (!leader_) {
+    return std::nullopt;
+  }
+  if (leader_->get_recovery().is_loading()) [[unlikely]] {
+    return Error{Reason::kSiteUnreachable,
+                 fmt::format("site {} is being recovered, and does not serve until `firmdb site "
+                             "recover` has finished",
+                             state_->shard)};
+  }
+  return predecessor_check_.get_refusal();
+}
+
+void ReplicatedShard::announce_outage() {
+  const bool has_outage = leader_->get_recovery().is_loading() || predecessor_check_.get_refusal();
+  if (std::exchange(has_announced_outage_, has_outage) != has_outage) [[unlikely]] {
+    if (has_outage) {
+      leader_->remove_subscriptions();
+    }
+    announce_term();
+  }
+}
+
 void ReplicatedShard::handle_recovery_step(PeerId peer, const Login& login,
                                            const protocol::RecoveryStep& step) {
   const auto refuse = [&](Reason reason, std::string message) {
@@ -91,10 +133,12 @@ void ReplicatedShard::handle_recovery_step(PeerId peer, const Login& login,
     return refuse(Reason::kInvalidRequest, "the recovery step is malformed");
   }
   std::optional<std::string> refusal = leader_->get_recovery().find_refusal(*request);
-  if (const auto* adoption = std::get_if<state::AdoptionRecord>(&request->step);
-      adoption != nullptr && !refusal) {
+  const auto* const adoption = std::get_if<state::AdoptionRecord>(&request->step);
+  const auto* const claim = std::get_if<state::ClaimStep>(&request->step);
+  if ((adoption != nullptr || claim != nullptr) && !refusal) {
     refusal = versions_.find_refusal(
-        {.version = adoption->version.accepted, .site_count = node_.get_site_count()},
+        {.version = (adoption != nullptr ? adoption->version : claim->version).accepted,
+         .site_count = node_.get_site_count()},
         state_->version, node_.voters);
   }
   if (refusal) {

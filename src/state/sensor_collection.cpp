@@ -46,8 +46,9 @@ void SensorStore::apply_record(const ReadingReleaseRecord& record) {
 void SensorStore::count_ring_bytes() {
   old_version_bytes_ = history_bytes_ = 0;
   for (const auto& [id, table] : tables_) {
-    (table->samples.has_history() ? history_bytes_ : old_version_bytes_) +=
-        table->samples.estimate_bytes();
+    const std::size_t old_bytes = table->samples.get_old_version_bytes();
+    old_version_bytes_ += old_bytes;
+    history_bytes_ += table->samples.estimate_bytes() - old_bytes;
   }
 }
 
@@ -75,6 +76,24 @@ void SensorStore::add_released(SensorTable& table, const ReleasedSensor& sensor)
   sensor_bytes_ -= table.released.estimate_bytes();
   table.released.add_sensor(sensor);
   sensor_bytes_ += table.released.estimate_bytes();
+}
+
+void SensorStore::add_restored_sensors(program::TableId id, std::optional<WallTime> discarded_until,
+                                       ByteView sensors) {
+  if (is_dropped_ && is_dropped_(id)) {
+    return;
+  }
+  SensorTable& table = find_or_add_table(id);
+  if (discarded_until) {
+    table.samples.set_history_start(discarded_until);
+  }
+  for (ByteReader reader(sensors); !reader.is_at_end();) {
+    ReleasedSensor sensor;
+    decode_from(reader, sensor);
+    if (index_.find(sensor.key) == nullptr && !table.released.find_version(sensor.key)) {
+      add_released(table, sensor);
+    }
+  }
 }
 
 void SensorStore::free_sensor(SensorTable& table, Sensor& sensor) {

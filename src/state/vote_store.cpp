@@ -205,6 +205,14 @@ void VoteStore::apply_batch(std::span<PendingWrite> writes) {
     if (write.operation.kind && !rows_.is_table_dropped(write.operation.key)) {
       apply_write(write);
     } else {
+      // Invariant: a committed command is in the stream, also if its table has just been dropped.
+      // An update then has no row to apply to.
+      if (write.operation.kind && write.operation.kind != program::WriteKind::kDelete &&
+          active_version_ >= kClusterVersion8) [[unlikely]] {
+        append_change(write, false,
+                      write.operation.has_whole_row() ? write.operation.payload
+                                                      : ByteView(encode_bytes(Row())));
+      }
       record_no_effect(write);
     }
     if (--write.vote->open_count == 0) {
@@ -288,13 +296,23 @@ void VoteStore::append_change(const PendingWrite& write, bool is_delete, ByteVie
   ByteReader header = read_work_at(*write.vote, write.logged->header_offset);
   const ByteView transaction = read_encoded_id(header);
   scratch_.clear();
-  char* output = scratch_.reserve_tail(transaction.size() + row.size() + (5 * kMaxVarintBytes));
+  char* output = scratch_.reserve_tail(transaction.size() + row.size() + (7 * kMaxVarintBytes));
   output = store_varint(output, program::get_table_id(write.operation.key));
   output = store_raw(output, transaction);
   output = store_fixed64(output, static_cast<std::uint64_t>(write.logged->commit_timestamp));
   output = store_fixed64(output, header.read_fixed64());
   output = store_varint(output, is_delete ? 1 : 0);
-  scratch_.set_end(store_raw(store_varint(output, row.size()), row));
+  std::array<char, 2 * kMaxVarintBytes> trailer;
+  char* trailer_end = trailer.data();
+  if (active_version_ >= kClusterVersion8) {
+    trailer_end = store_varint(trailer_end, write.vote->vote.header.criticality);
+    if (step_offset_ > Duration()) [[unlikely]] {
+      trailer_end = store_varint(trailer_end, static_cast<std::uint64_t>(step_offset_.count()));
+    }
+  }
+  const ByteView trailer_bytes(trailer.data(), trailer_end);
+  output = store_raw(store_varint(output, row.size() + trailer_bytes.size()), row);
+  scratch_.set_end(store_raw(output, trailer_bytes));
   changes_.append_record(scratch_.get_view());
   while (changes_.evict_block()) {
   }

@@ -6,6 +6,7 @@
 #include "program/retry_shape.h"
 #include "program/write_template.h"
 #include "site/client_timestamp.h"
+#include "txn/child_hold_off.h"
 #include "txn/conflict_errors.h"
 #include "txn/coordinator.h"
 #include "txn/probe.h"
@@ -46,8 +47,8 @@ bool has_effective_options(const state::Lineage& lineage, ShardId shard) {
     return false;
   }
   const program::FiringOptions options = lineage.decode_options();
-  return options.is_shadow || options.hold_off || options.error ||
-         options.requested_site != get_site(shard);
+  return options.is_shadow || options.hold_off || options.error || options.step ||
+         options.requested_site.value_or(get_site(shard)) != get_site(shard);
 }
 
 bool is_hold_off_site(const state::Lineage& lineage, ShardId shard) {
@@ -107,12 +108,17 @@ Run& Execution::begin_reader(Transaction& transaction) {
   Attempt& attempt = transaction.attempt;
   Run& run = attempt.get_run();
   run.reader = attempt.header.id = {{context_.get_shard(), context_.term, ++reader_count_}};
+  run.reader_deadline = attempt.header.deadline;
   run.snapshot = attempt.timestamp;
   run.has_outdated_catalog = transaction.catalog != catalogs_.get_latest();
   if (transaction.lineage.is_shadow() || transaction.probe) [[unlikely]] {
     run.reads.disable_locks();
   } else if (!transaction.is_interactive() && transaction.program->can_write) {
     run.reads.request_sample_rate();
+  }
+  if (transaction.avoids_locks || transaction.speculation == SpeculationMode::kConfirming)
+      [[unlikely]] {
+    run.reads.disable_locks();
   }
   readers_.emplace(reader_count_, &transaction);
   return run;
@@ -130,8 +136,8 @@ void Execution::release_locks(const Attempt& attempt) {
   const Run& run = *attempt.run;
   for (const ShardId shard :
        run.timestamp_locks ? run.timestamp_locks->shards : run.reads.list_locked_shards()) {
-    const WallTime deadline = attempt.header.deadline;
-    context_.send_release(shard, site::Unlock{*attempt.run->reader, deadline}, deadline);
+    context_.send_release(shard, site::Unlock{*run.reader, run.reader_deadline},
+                          run.reader_deadline);
   }
 }
 
@@ -201,7 +207,7 @@ program::ExecutionContext Execution::make_execution_context(const Transaction& t
     execution.use_intents = execution.use_intents && !options.is_shadow;
     execution.requested_site = options.requested_site;
     // A root that skips its writes passes the hold-off to its children.
-    if (options.hold_off && !transaction.skips_writes()) {
+    if (has_active_hold_off(options) && !transaction.skips_writes()) {
       execution.firing_options = std::make_shared<program::FiringOptions>(std::move(options));
     }
   }
@@ -255,6 +261,7 @@ std::optional<program::ExecutionResult> Execution::execute_step(Transaction& tra
                             effects)
           : execute_deferred(execution, source, effects);
   context_.node.charge_steps(result.step_count);
+  transaction.record_predicted_branch(effects.has_predicted_branch);
   if (is_first_call_run) {
     is_local_program_[transaction.program->id % is_local_program_.size()] =
         result.status != ExecutionStatus::kNeedsRows;
@@ -310,6 +317,7 @@ void Execution::run_transaction(Transaction& transaction) {
 
 bool Execution::try_run_template(Transaction& transaction) {
   if (transaction.program == nullptr || !transaction.program->can_write ||
+      transaction.speculation == SpeculationMode::kConfirming ||
       has_effective_options(transaction.lineage, context_.get_shard()) ||
       transaction.skips_writes() || (transaction.client && transaction.client->is_read_only)) {
     return false;
@@ -322,6 +330,7 @@ bool Execution::try_run_template(Transaction& transaction) {
     return false;
   }
   static const program::Effects kNoEffects;
+  transaction.record_predicted_branch(writes_.has_predicted_branch);
   if (transaction.client || !writes_.result.columns.empty()) {
     transaction.attempt.get_run().result = std::exchange(writes_.result, {});
   }
@@ -514,6 +523,19 @@ void Execution::await_sample(Transaction& transaction, Error error,
   send_requests(transaction, std::nullopt, false);
 }
 
+void Execution::handle_conflict(Transaction& transaction, ShardId sender,
+                                const program::KeyRange& rows) {
+  Error error = make_conflict_error(transaction, sender, rows);
+  transaction.conflict_message = std::make_unique<std::string>(error.message);
+  const bool is_sensor = is_reading_key(transaction, rows.begin);
+  transaction.avoids_locks = is_sensor && !transaction.attempt.header.id.has_slot();
+  transaction.locks_all_reads = transaction.program != nullptr && transaction.program->can_write;
+  if (transaction.lock_plan && is_sensor) {
+    record_changed_sensor(transaction);
+  }
+  coordinator_.restart_transaction(transaction, std::move(error));
+}
+
 void Execution::handle_rejection(ShardId sender, const site::Rejection& rejection) {
   const AttemptId& id = rejection.attempt;
   speculator_.record_cells(sender, rejection.cells);
@@ -527,17 +549,9 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
   }
   context_.log.observe_timestamp(rejection.timestamp);
   switch (rejection.cause) {
-    case site::Cause::kConflict: {
-      Error error = make_conflict_error(*transaction, sender, rejection.rows);
-      transaction->conflict_message = std::make_unique<std::string>(error.message);
-      transaction->locks_all_reads =
-          transaction->program != nullptr && transaction->program->can_write;
-      if (transaction->lock_plan && is_reading_key(*transaction, rejection.rows.begin)) {
-        record_changed_sensor(*transaction);
-      }
-      coordinator_.restart_transaction(*transaction, std::move(error));
+    case site::Cause::kConflict:
+      handle_conflict(*transaction, sender, rejection.rows);
       break;
-    }
     case site::Cause::kNeedsExactRead:
       context_.node.metrics.increment(Counter::kExactFallbacks);
       coordinator_.restart_transaction(*transaction,
@@ -574,9 +588,8 @@ void Execution::handle_rejection(ShardId sender, const site::Rejection& rejectio
     case site::Cause::kSnapshotBelowClient:
     case site::Cause::kSnapshotBelowFence:
     case site::Cause::kPredictionBlocked:
-      if (transaction->is_predicted) {
-        // This verdict is discarded, and the child starts again if it is triggered.
-        coordinator_.abort_transaction(*transaction, {Reason::kConflict});
+      if (transaction->is_predicted || rejection.cause == site::Cause::kPredictionBlocked) {
+        coordinator_.handle_blocked_attempt(*transaction);
       } else {
         coordinator_.restart_transaction(*transaction, {Reason::kConflict}, false);
       }

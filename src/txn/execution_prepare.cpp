@@ -1,12 +1,13 @@
 // Plans the commit of an executed attempt, and hands one that writes to the Decider.
 #include "program/readings.h"
 #include "program/rule_shadow.h"
-#include "txn/child_home.h"
-#include "txn/commit_timing.h"
+#include "txn/child_timing.h"
 #include "txn/coordinator.h"
 #include "txn/event_samples.h"
+#include "txn/input_writes.h"
 #include "txn/outcome_limits.h"
 #include "txn/outdated_block.h"
+#include "txn/round_trips.h"
 #include "txn/row_existence.h"
 
 namespace firmdb::txn {
@@ -40,9 +41,11 @@ struct ControlLeads {
 
 ControlLeads estimate_control_leads(const site::LeaderContext& context,
                                     const std::vector<program::Trigger>& triggers,
-                                    const program::WriteSet& writes, const CommitTiming& timing,
-                                    const ShardDelays& delays, bool is_from_client) {
-  const Duration child_lead = estimate_child_lead(context, triggers, writes, timing.decide_time);
+                                    const program::WriteSet& writes, const ParentTimes& parent,
+                                    const CommitTiming& timing, const ShardDelays& delays,
+                                    bool is_from_client) {
+  const Duration child_lead =
+      estimate_child_lead(context, triggers, writes, parent, timing.decide_time);
   ControlLeads leads{std::max(timing.control_lead, child_lead),
                      estimate_failover_lead(timing, delays, is_from_client)};
   // Any other child that is too late for a failover is refused in the entry that creates it.
@@ -57,56 +60,13 @@ ControlLeads estimate_control_leads(const site::LeaderContext& context,
   return leads;
 }
 
-/// How long a rule's check needs its readings to stay fresh, so that its children can commit.
-/// Returns 0 if a newer sample could not give them that time, or a contingency covers the failure.
-Duration estimate_child_freshness(const site::NodeContext& node, const Transaction& check,
-                                  const program::Effects& effects) {
-  const std::vector<program::Trigger>& triggers = effects.triggers;
-  if (!check.ticket.is_rule_root || triggers.empty() ||
-      std::ranges::any_of(triggers,
-                          [](const auto& trigger) { return trigger.contingency.has_value(); })) {
-    return {};
-  }
-  const auto statistics = node.rule_statistics.find(check.lineage.root_rule);
-  if (statistics == node.rule_statistics.end()) {
-    return {};
-  }
-  // The margin is for more distant participants. A larger one makes a check of many readings wait
-  // for one after the other.
-  Duration time = statistics->second.child_time.get_minimum(node.now.monotonic) * 5 / 4;
-  // A new sample must be able to satisfy the check.
-  for (const program::UsedReading& reading : effects.readings) {
-    time = std::min(time, (reading.expires_at - reading.sampled_at) / 2);
-  }
-  return node.now.wall + time < check.info.deadline ? time : Duration();
-}
-
-/// The longest present round trip to a participant.
-Duration find_max_round_trip(const site::LeaderContext& context, const program::WriteSet& writes) {
-  Duration round_trip{};
-  for (const program::WriteSet::Part& part : writes.parts) {
-    if (part.shard != context.get_shard()) {
-      round_trip = std::max(round_trip, context.router.get_round_trip(part.shard));
-    }
-  }
-  return round_trip;
-}
-
-/// Whether `child` lacks the time for its check's reads and then its votes, a retransmission of
-/// each, and batching.
-bool has_short_deadline(const Transaction& child, Duration vote_time, WallTime control_point) {
-  return control_point - child.info.event_time < 5 * vote_time;
-}
-
-/// Whether a predicted `child` must neither preempt nor wait. In the top class, a second attempt
-/// that would be late is worse than the less critical work that a wrong guess aborts.
-bool should_yield(const site::LeaderContext& context, const Transaction& child,
-                  const program::WriteSet& writes) {
-  return child.is_predicted &&
-         !(context.node.policy.is_top(child.attempt.header.criticality) &&
-           has_short_deadline(child,
-                              find_max_round_trip(context, writes) + context.log.get_latency(),
-                              child.control_point));
+/// Returns the shard that has all speculative guards of `writes`, if there is one. It checks them
+/// before it waits or preempts.
+std::optional<ShardId> find_verifying_shard(const program::WriteSet& writes) {
+  constexpr auto kHasGuard = &program::WriteSet::Part::has_speculative_guard;
+  return std::ranges::count_if(writes.parts, kHasGuard) == 1
+             ? std::optional(std::ranges::find_if(writes.parts, kHasGuard)->shard)
+             : std::nullopt;
 }
 
 /// Adds a planned commit to its rule's statistics, if `child` is a direct child of a rule's check.
@@ -118,7 +78,7 @@ void record_child_timing(site::LeaderContext& context, const Transaction& child,
   site::RuleStatistics& statistics = context.node.rule_statistics[child.lineage.root_rule];
   const MonotonicTime now = context.node.now.monotonic;
   statistics.child_time.add_sample(needed_time + (2 * context.log.get_latency()), now);
-  if (has_short_deadline(child, vote_time, control_point)) {
+  if (child.has_short_deadline(vote_time, control_point)) {
     statistics.predictor.record_short_deadline(child.ticket.criticality, now);
   }
 }
@@ -139,8 +99,8 @@ Timestamp choose_max_timestamp(const site::LeaderContext& context, const Transac
   // Above the lead of a new leader's timestamps, and below what a site accepts from a client.
   constexpr Duration kMaxTimestampLead = std::chrono::milliseconds(150);
   // Twice the time of its votes and a validation. Children need an unknown part of the rest.
-  const Duration needed_time =
-      4 * (find_max_round_trip(context, writes) + (2 * context.log.get_latency()));
+  const Duration needed_time = 4 * (find_max_round_trip(context, list_participants(writes)) +
+                                    (2 * context.log.get_latency()));
   const bool prefers_validation = !has_children && transaction.info.criticality < kMaxCriticality &&
                                   context.node.now.wall + needed_time < transaction.control_point;
   return prefers_validation ? Timestamp{} : context.log.get_physical_timestamp(kMaxTimestampLead);
@@ -241,6 +201,10 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       !transaction.needs_exact_reads && context_.node.options.use_intents) {
     require_changed_row(writes_);
   }
+  if (transaction.client) {
+    transaction.client->input_shards =
+        list_input_shards(*transaction.catalog, writes_, context_.get_shard());
+  }
   // An islanded site must commit its own writes, so those need no witness at another site.
   const bool is_local =
       std::ranges::all_of(writes_.parts, [&](const program::WriteSet::Part& part) {
@@ -251,7 +215,8 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
                                  attempt.get_expiry_lead() - context_.node.options.max_clock_error;
   Duration recovery_lead{};
   if (!plan_commit(transaction, effects, witnesses, data_deadline, recovery_lead) ||
-      (attempt.run && !writes_.parts.empty() && !check_lock_plan(transaction)) ||
+      (attempt.run && !writes_.parts.empty() &&
+       (!check_lock_plan(transaction) || speculator_.try_resume_speculation(transaction))) ||
       ((attempt.run || transaction.client) && !build_completion(transaction, data_deadline))) {
     return;
   }
@@ -273,6 +238,8 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
       has_children ? list_remote_children(*run, context_.get_shard())
                    : std::vector<state::ExpectedFiring>();
   const bool is_blocked = transaction.parent_state != ParentState::kLogged;
+  const bool is_yielding = (transaction.is_guessed_child() || attempt.has_predicted_branch) &&
+                           can_yield(transaction, list_participants(writes_));
   context_.node.charge_writes(writes_.parts.size(), writes_.bytes.size());
   coordinator_.record_owner(transaction);
   transaction.stage = Stage::kDeciding;
@@ -289,12 +256,18 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
        .remote_children = remote_children,
        .needs_validation = run != nullptr && !run->reads.empty(),
        .has_children = has_children,
-       .is_predicted = should_yield(context_, transaction, writes_),
+       .is_predicted = is_yielding,
+       .verifying_shard = is_yielding && !transaction.is_guessed_child()
+                              ? find_verifying_shard(writes_)
+                              : std::nullopt,
        .fence_work = make_fence_work(context_, transaction, writes_, has_children),
        .locked_timestamp =
            run != nullptr && run->timestamp_locks ? hand_over_locks(transaction) : std::nullopt},
       witnesses, writes_);
   skipper_.watch_round(transaction);
+  if (attempt.has_predicted_branch && writes_.parts.size() > 1) {
+    watch_predicted_round(transaction, list_participants(writes_));
+  }
   if (has_children && !is_blocked) {
     watch_early_children(transaction, decider_.list_participants(attempt.header.id));
     coordinator_.start_early_children(transaction);
@@ -327,12 +300,9 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
     relayed_round_trip = std::max(relayed_round_trip, participant.relayed_round_trip);
     delays.merge(participant.shards);
   }
-  for (const program::Trigger& trigger : effects.triggers) {
-    if (trigger.site && !trigger.is_shadow) {
-      const ShardId home = select_child_shard(context_.node, *trigger.site, writes_.parts);
-      delays.merge(cache.get_participant_delays(home).shards);
-    }
-  }
+  const ParentTimes parent{info.event_time, info.deadline,
+                           std::min(data_deadline, transaction.lineage.data_deadline)};
+  add_child_delays(context_, cache, effects.triggers, writes_, parent, delays);
   if (transaction.is_declared_read_only()) {
     delays.ignore_failovers();
   }
@@ -345,8 +315,8 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
 
   const bool is_top_class = context_.node.policy.is_top(attempt.header.criticality);
   waive_reserve_under_stalls(is_top_class, timing, delays);
-  ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, timing, delays,
-                                              info.id.is_from_client());
+  ControlLeads leads = estimate_control_leads(context_, effects.triggers, writes_, parent, timing,
+                                              delays, info.id.is_from_client());
   leads.attempt_lead = add_queueing_delay(deciders, leads.attempt_lead, is_top_class);
   leads.failover_lead = add_queueing_delay(deciders, leads.failover_lead, is_top_class);
   WallTime control_point =
@@ -364,15 +334,21 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
   // The queueing in a measured round trip has often ended, so the top class tries anyway.
   const Duration min_vote_time = is_top_class ? vote_time - round_trip + min_round_trip : vote_time;
   const bool is_infeasible = get_time() + min_vote_time > control_point;
+  if (is_infeasible && speculator_.try_rerun_exactly(transaction)) {
+    return false;
+  }
   if (is_infeasible || !writes_.parts.empty()) {
     context_.node.record_min_deadline(transaction.lineage.root_rule, min_deadline, is_infeasible);
+  }
+  // The next check must wait for a sample that leaves such a child its time.
+  if (!is_infeasible || info.deadline_source == DeadlineSource::kData) {
+    record_child_timing(context_, transaction, needed_time, vote_time, control_point);
   }
   if (is_infeasible) {
     coordinator_.refuse_transaction(
         transaction, {Reason::kDeadlineMissed, site::describe_min_deadline(min_deadline)});
     return false;
   }
-  record_child_timing(context_, transaction, needed_time, vote_time, control_point);
   if (!check_freshness(transaction, effects, needed_time, data_deadline)) {
     return false;
   }
@@ -388,6 +364,10 @@ bool Execution::plan_commit(Transaction& transaction, const program::Effects& ef
 bool Execution::check_freshness(Transaction& transaction, const program::Effects& effects,
                                 Duration needed_time, WallTime data_deadline) {
   if (get_time() + needed_time > data_deadline) {
+    // The margins outlast the attempt, so only the right branch may set them.
+    if (speculator_.try_rerun_exactly(transaction)) {
+      return false;
+    }
     // The run took this much longer than its margin allowed for, and so may the next one.
     const Duration excess = get_time() + transaction.freshness_margin - data_deadline;
     if (excess > Duration()) {
@@ -395,8 +375,8 @@ bool Execution::check_freshness(Transaction& transaction, const program::Effects
       margin = 2 * (margin + excess);
     }
     transaction.freshness_margin = needed_time;
-  } else if (const Duration child_time =
-                 estimate_child_freshness(context_.node, transaction, effects);
+  } else if (const Duration child_time = estimate_child_freshness(
+                 context_, decider_.get_delays(), transaction, effects, writes_, data_deadline);
              transaction.child_freshness_margin == Duration() &&
              child_time > transaction.freshness_margin && get_time() + child_time > data_deadline) {
     transaction.child_freshness_margin = child_time - transaction.freshness_margin;

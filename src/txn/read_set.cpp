@@ -101,6 +101,19 @@ ReadSet::Entry& ReadSet::add_entry(const program::ReadRequest& request, std::uin
     }
     return {entry, false};
   }
+  if (request.range.is_point() &&
+      std::holds_alternative<program::UsedColumns>(request.sample_filter)) [[unlikely]] {
+    // An attempt that depends on the whole row locks all of it.
+    program::ReadRequest whole = request;
+    whole.sample_filter = {};
+    for (const bool is_for_update : {false, true}) {
+      whole.is_for_update = is_for_update;
+      if (find_entry(whole, static_cast<std::uint32_t>(hash_request(whole))) != nullptr) {
+        whole.is_for_update = request.is_for_update;
+        return find_or_add(whole, locks_all_reads);
+      }
+    }
+  }
   has_optional_entry_ |= request.is_optional;
   site::LockMode lock = site::LockMode::kNone;
   if (can_lock_ && (request.is_for_update || locks_all_reads)) {
@@ -232,8 +245,7 @@ state::ShardList ReadSet::list_pending_shards() const {
 state::ShardList ReadSet::list_shards_to_validate(Timestamp timestamp) const {
   return list_shards([&](const Entry& entry) {
     return entry.read_at.value_or(timestamp) != timestamp &&
-           !participant::is_system_key(entry.request.range.begin) &&
-           !program::is_closed_history(entry.request, entry.rows);
+           !participant::is_system_key(entry.request.range.begin);
   });
 }
 
@@ -261,8 +273,7 @@ std::optional<std::uint32_t> ReadSet::fill_validation(ShardId shard,
   std::size_t byte_count = 0;
   for (std::uint32_t index = request.first_read; index < entries_.size(); ++index) {
     const Entry& entry = entries_[index];
-    if (entry.request.get_shard() != shard || !entry.read_at ||
-        program::is_closed_history(entry.request, entry.rows)) {
+    if (entry.request.get_shard() != shard || !entry.read_at) {
       continue;
     }
     if (const auto& check = request.lock_check;
@@ -327,7 +338,7 @@ std::optional<program::StoredRows> AttemptReadSource::read_rows(
   }
   if (is_new && entry->lock == site::LockMode::kExclusive) {
     // This run now lacks a row, so its result is void.
-    reads_.replace_snapshot_read(request);
+    reads_.replace_snapshot_read(entry->request);
   } else if (is_new) {
     read_local_rows(*entry);
   } else if (!request.range.is_point() || program::reads_history(request)) {

@@ -13,7 +13,11 @@ constexpr std::uint8_t kMaxMispredictions = 6;
 
 void Speculator::enable_speculation(const Transaction& transaction,
                                     program::ExecutionContext& execution) {
-  execution.use_speculation = transaction.misprediction_count < kMaxMispredictions;
+  execution.use_speculation =
+      transaction.speculation != SpeculationMode::kConfirming && execution.use_intents &&
+      transaction.misprediction_count < kMaxMispredictions &&
+      !is_locking_program_[transaction.program->id % is_locking_program_.size()] &&
+      !(transaction.client && transaction.client->is_read_only);
   execution.predictions = &predictions_;
 }
 
@@ -32,6 +36,41 @@ void Speculator::restart_transaction(Transaction& transaction) {
   }
   coordinator_.restart_transaction(
       transaction, {Reason::kConflict, "a row changed on which a condition depends"}, false);
+}
+
+// The attempt has had no effect and cannot recur, so it does not count.
+void Speculator::restart_in_mode(Transaction& transaction, SpeculationMode mode) {
+  transaction.speculation = mode;
+  --transaction.timeline.attempt_count;
+  coordinator_.restart_transaction(transaction, {Reason::kConflict}, false);
+}
+
+bool Speculator::try_rerun_exactly(Transaction& transaction) {
+  if (!std::exchange(transaction.attempt.has_predicted_branch, false)) [[likely]] {
+    return false;
+  }
+  context_.node.metrics.increment(site::Counter::kExactFallbacks);
+  restart_in_mode(transaction, SpeculationMode::kConfirming);
+  return true;
+}
+
+// An exact write of a busy row fails its validation or needs a lock, to which all other writers of
+// that row would yield in turn: journal/bugs/history_wrong_prediction_aborts_block.md.
+bool Speculator::try_resume_speculation(Transaction& transaction) {
+  if (transaction.speculation != SpeculationMode::kConfirming ||
+      transaction.attempt.run->timestamp_locks) [[likely]] {
+    return false;
+  }
+  restart_in_mode(transaction, SpeculationMode::kConfirmed);
+  return true;
+}
+
+void Speculator::record_lock_need(const Transaction& transaction, bool needs_timestamp_locks) {
+  // A statement has no id.
+  if (const std::size_t id = transaction.program->id;
+      id != 0 && (transaction.attempt.has_predicted_branch || !needs_timestamp_locks)) {
+    is_locking_program_[id % is_locking_program_.size()] = needs_timestamp_locks;
+  }
 }
 
 }  // namespace firmdb::txn
