@@ -6,5 +6,5 @@
 - **Fix:** Each failed attempt moves to the next address. TLS keeps the name for the certificate and SNI, so it selects the family by the bind address, and
   reaches a later address of one family by the library's blocking call.
 - **Rejected:** Connecting by number and checking the name outside the library, which would repeat its TLS setup.
-- **Tests:** `connect.BrokerAddressTest`. Only the script has a name with two addresses, since that needs its own `/etc/hosts`.
+- **Tests:** `connect.BrokerAddressTest`. Only the script and `connector_tls_tries_only_first_address` have a name with several addresses, which needs its own `/etc/hosts`.
 - **Cost:** With TLS, an earlier address of the same family that drops packets delays the connection, and a shutdown, by the kernel's connect timeout.

@@ -79,6 +79,8 @@ void BrokerConnection::close_session(const std::string& cause) {
   metrics_.report_error(name_, "connection",
                         fmt::format("{}:{}: {}", options_.host, options_.port, cause));
   session_.reset();
+  // An address that has worked gets another attempt.
+  options_.address_index += window_size_ == 0 ? 1 : 0;
   ++session_number_;
   window_size_ = 0;
   is_connected_ = 0;

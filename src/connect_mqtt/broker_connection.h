@@ -44,7 +44,7 @@ class BrokerConnection {
 
   boost::asio::io_context& io_context_;
   std::string name_;
-  const BrokerOptions& options_;
+  BrokerOptions options_;
   std::vector<std::string> topic_filters_;
   Metrics& metrics_;
   Handlers handlers_;

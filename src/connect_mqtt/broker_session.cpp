@@ -6,6 +6,12 @@
 #include <mqtt_protocol.h>
 #include <poll.h>
 
+#include <random>
+
+#include "base/milliseconds.h"
+#include "connect_mqtt/broker_address.h"
+#include "net/clocks.h"
+
 namespace firmdb::connect::mqtt {
 namespace {
 
@@ -43,7 +49,10 @@ bool is_socket_closed(mosquitto* handle) {
 mosquitto* create_handle(BrokerSession* session) {
   static const int result = mosquitto_lib_init();
   check_result(result, "initialize libmosquitto");
-  mosquitto* handle = mosquitto_new(nullptr, true, session);
+  // Every broker accepts 23 letters and digits. A repeated identifier would end the other session.
+  std::random_device random;
+  const std::string client_id = fmt::format("firmdb{:08x}{:08x}", random(), random());
+  mosquitto* handle = mosquitto_new(client_id.c_str(), true, session);
   check_result(handle == nullptr ? MOSQ_ERR_ERRNO : MOSQ_ERR_SUCCESS, "create an MQTT client");
   return handle;
 }
@@ -54,10 +63,13 @@ BrokerSession::BrokerSession(const BrokerOptions& options, std::vector<std::stri
                              Handlers handlers)
     : topic_filters_(std::move(topic_filters)),
       handlers_(std::move(handlers)),
+      max_backlog_age_(options.max_backlog_age),
       handle_(create_handle(this), mosquitto_destroy) {
   mosquitto* const handle = handle_.get();
   mosquitto_int_option(handle, MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5);
   mosquitto_int_option(handle, MOSQ_OPT_TCP_NODELAY, 1);
+  // A backlog then waits in the socket, where ArrivalClock sees it, instead of in the broker.
+  mosquitto_int_option(handle, MOSQ_OPT_RECEIVE_MAXIMUM, UINT16_MAX);
   check_result(mosquitto_username_pw_set(handle, get_optional_text(options.username),
                                          get_optional_text(options.password)),
                "set the credentials");
@@ -82,12 +94,14 @@ BrokerSession::~BrokerSession() {
 // mosquitto.h pairs mosquitto_connect_async() with the library's own thread. In 2.0.11, that thread
 // ends without a callback after a TLS error, and reconnects with a call that can block for minutes.
 void BrokerSession::run_loop(const BrokerOptions& options) {
+  const BrokerAddress address = select_broker_address(options, resolve_host(options.host));
+  int result = (address.is_blocking ? mosquitto_connect_bind : mosquitto_connect_bind_async)(
+      handle_.get(), address.host.c_str(), options.port, kKeepAliveSeconds,
+      get_optional_text(address.bind_address));
   const auto deadline = std::chrono::steady_clock::now() + kConnectTimeout;
-  int result =
-      mosquitto_connect_async(handle_.get(), options.host.c_str(), options.port, kKeepAliveSeconds);
   while (result == MOSQ_ERR_SUCCESS && !is_closed_) {
     const bool is_overdue = window_size_ == 0 && std::chrono::steady_clock::now() > deadline;
-    result = is_overdue ? MOSQ_ERR_KEEPALIVE : mosquitto_loop(handle_.get(), kLoopTimeoutMs, 1);
+    result = is_overdue ? MOSQ_ERR_KEEPALIVE : poll_socket();
     if (result == MOSQ_ERR_SUCCESS && window_size_ == 0 && is_socket_closed(handle_.get())) {
       // The library first reads what the broker has sent, which can be the cause.
       result = mosquitto_loop(handle_.get(), 0, 1);
@@ -97,6 +111,42 @@ void BrokerSession::run_loop(const BrokerOptions& options) {
   close_session(describe_result(result));
   mosquitto_disconnect(handle_.get());
   mosquitto_loop_write(handle_.get(), 1);
+}
+
+int BrokerSession::poll_socket() {
+  const auto now = ArrivalClock::Clock::now();
+  // No message precedes the connection's acceptance.
+  if (pollfd socket{mosquitto_socket(handle_.get()), POLLIN};
+      !max_backlog_age_ || window_size_ == 0 || ::poll(&socket, 1, 0) == 0) {
+    arrival_clock_.record_empty_socket(now);
+  }
+  return mosquitto_loop(handle_.get(),
+                        max_backlog_age_ ? ArrivalClock::kResolution.count() : kLoopTimeoutMs, 1);
+}
+
+void BrokerSession::handle_message(const mosquitto_message& received) {
+  const auto* payload = static_cast<const char*>(received.payload);
+  Message message{received.topic,
+                  {payload, payload + received.payloadlen},
+                  received.retain,
+                  net::read_wall_clock()};
+  if (max_backlog_age_) {
+    // A pause between the two clocks can only make the message older.
+    const auto now = ArrivalClock::Clock::now();
+    if (const Duration age = arrival_clock_.get_backlog_age(now); age > *max_backlog_age_) {
+      close_session(fmt::format("dropped the messages that have waited for up to {:.0f} ms",
+                                Milliseconds(age).count()));
+    }
+    message.arrived_at = arrival_clock_.assign_arrival_time(now, message.arrived_at);
+  }
+  for (std::size_t index = 0; index < topic_filters_.size(); ++index) {
+    bool is_match = false;
+    mosquitto_topic_matches_sub(strip_share_prefix(topic_filters_[index]).c_str(), received.topic,
+                                &is_match);
+    if (is_match && !is_closed_) {
+      handlers_.on_message(index, message);
+    }
+  }
 }
 
 void BrokerSession::set_callbacks() {
@@ -131,20 +181,10 @@ void BrokerSession::set_callbacks() {
       kGetSession(data)->handlers_.on_reply(message_id, reason_code);
     }
   });
-  mosquitto_message_callback_set(
-      handle, [](mosquitto*, void* data, const mosquitto_message* received) {
-        const BrokerSession& session = *kGetSession(data);
-        const auto* payload = static_cast<const char*>(received->payload);
-        const Message message{received->topic, {payload, payload + received->payloadlen}};
-        for (std::size_t index = 0; index < session.topic_filters_.size(); ++index) {
-          bool is_match = false;
-          mosquitto_topic_matches_sub(session.topic_filters_[index].c_str(), received->topic,
-                                      &is_match);
-          if (is_match && !session.is_closed_) {
-            session.handlers_.on_message(index, message);
-          }
-        }
-      });
+  mosquitto_message_callback_set(handle,
+                                 [](mosquitto*, void* data, const mosquitto_message* received) {
+                                   kGetSession(data)->handle_message(*received);
+                                 });
 }
 
 void BrokerSession::handle_connection_reply(int reason_code, std::size_t window_size) {
@@ -155,10 +195,14 @@ void BrokerSession::handle_connection_reply(int reason_code, std::size_t window_
   }
   window_size_ = window_size;
   for (std::size_t index = 0; index < topic_filters_.size(); ++index) {
+    // MQTT 5 forbids No Local for a shared subscription. A bridge resends its retained messages as
+    // new ones, which only their flag reveals.
+    const bool is_shared = strip_share_prefix(topic_filters_[index]) != topic_filters_[index];
+    const int flags = (is_shared ? 0 : MQTT_SUB_OPT_NO_LOCAL) | MQTT_SUB_OPT_SEND_RETAIN_NEVER |
+                      MQTT_SUB_OPT_RETAIN_AS_PUBLISHED;
     int message_id = 0;
     const int result = mosquitto_subscribe_v5(
-        handle_.get(), &message_id, topic_filters_[index].c_str(), kAtLeastOnce,
-        MQTT_SUB_OPT_NO_LOCAL | MQTT_SUB_OPT_SEND_RETAIN_NEVER, nullptr);
+        handle_.get(), &message_id, topic_filters_[index].c_str(), kAtLeastOnce, flags, nullptr);
     if (result != MOSQ_ERR_SUCCESS) {
       close_session("cannot subscribe: " + describe_result(result));
       return;

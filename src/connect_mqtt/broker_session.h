@@ -7,9 +7,11 @@
 #include <memory>
 #include <thread>
 
+#include "connect_mqtt/arrival_clock.h"
 #include "connect_mqtt/message.h"
 
 struct mosquitto;
+struct mosquitto_message;
 
 namespace firmdb::connect::mqtt {
 
@@ -31,8 +33,8 @@ class BrokerSession {
     std::function<void(int reason_code)> on_disconnect{};
   };
 
-  /// Starts to connect. The subscriptions deliver neither retained
-  /// messages nor this session's own. Throws std::runtime_error.
+  /// Starts to connect. The subscriptions deliver no message that was retained before them, and
+  /// unless they are shared, none of this session's own. Throws std::runtime_error.
   BrokerSession(const BrokerOptions& options, std::vector<std::string> topic_filters,
                 Handlers handlers);
   BrokerSession(const BrokerSession&) = delete;
@@ -48,12 +50,16 @@ class BrokerSession {
  private:
   void set_callbacks();
   void run_loop(const BrokerOptions& options);
+  int poll_socket();
+  void handle_message(const mosquitto_message& received);
   void handle_connection_reply(int reason_code, std::size_t window_size);
   void handle_subscription_reply(int message_id, int reason_code);
   void close_session(const std::string& cause);
 
   std::vector<std::string> topic_filters_;
   Handlers handlers_;
+  std::optional<Duration> max_backlog_age_;
+  ArrivalClock arrival_clock_;
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> handle_;
   /// The index of each unanswered subscription, by message id.
   std::map<int, std::size_t> subscriptions_;

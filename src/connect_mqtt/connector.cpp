@@ -70,10 +70,9 @@ class ThreadedConnector final : public Connector {
  private:
   void publish_reading(std::size_t reading_index, const Message& message) {
     const ReadingMapping& reading = mapping_.readings[reading_index];
-    const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
     try {
-      publisher_.add_row(reading.topic_filter, reading.row, decode_reading(reading, message, now),
-                         now);
+      publisher_.add_row(reading.topic_filter, reading.row,
+                         decode_reading(reading, message, message.arrived_at), message.arrived_at);
       publisher_.publish_rows();
       ++context_.metrics.get_counter("messages_total", "device", reading.topic_filter);
     } catch (const MessageError& error) {
@@ -96,8 +95,7 @@ class ThreadedConnector final : public Connector {
 std::unique_ptr<Connector> Connector::create(Mapping mapping, Duration standby_delay,
                                              const ConnectorContext& context) {
   for (const ReadingMapping& reading : mapping.readings) {
-    if (standby_delay > Duration() &&
-        std::ranges::count(reading.sources, Source::Kind::kArrival, &Source::kind) > 0) {
+    if (standby_delay > Duration() && reading.uses_arrival()) {
       throw std::runtime_error(
           fmt::format("a standby cannot use \"arrival\" for {}: its copy of a message could "
                       "replace a newer one",
