@@ -11,7 +11,7 @@
 #include "connect_mqtt/message.h"
 
 struct mosquitto;
-struct mosquitto_message;
+struct mosquitto_message;  // NOLINT(readability-identifier-naming): the library names it.
 
 namespace firmdb::connect::mqtt {
 
