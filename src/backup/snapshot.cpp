@@ -126,7 +126,13 @@ void Snapshot::check_membership(const std::vector<SnapshotState>& states) const 
 }
 
 void Snapshot::fetch_catalog() {
-  header_.catalog = session::get_or_throw(BlockingClient(client_).fetch_catalog());
+  Result<CatalogSnapshot> catalog = BlockingClient(client_).fetch_catalog();
+  if (const auto* error = std::get_if<Error>(&catalog);
+      error != nullptr && error->reason == Reason::kSiteUnreachable) {
+    // A home site on empty disks sends no catalog, and this error names the option that skips it.
+    check_membership(describe_shards(Timestamp{}));
+  }
+  header_.catalog = session::get_or_throw(std::move(catalog));
   tables_ = compile_tables(header_.catalog);
 }
 

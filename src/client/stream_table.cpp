@@ -61,9 +61,10 @@ DeliveryStatus decode_change(Context& context, TableCache& tables, ShardId shard
             record->is_delete};
   ByteReader reader(record->row);
   decode_from(reader, change.row);
+  // From version 8 on, this is an update of a dropped table, which the cache may still have.
+  const bool is_table_dropped = change.row.empty() && !reader.is_at_end();
   decode_trailer(reader, context.use_session(shard).get_step_offset().value_or(Duration()), change);
-  if (change.row.empty()) {
-    // An update of a dropped table, which the cache may still have.
+  if (is_table_dropped) {
     change.table.clear();
   } else {
     change.definition = tables.find_definition(record->table);
