@@ -184,7 +184,10 @@ class BackupTest(unittest.TestCase):
         self.write_backup()
         self.erase_sites(0)
         self.start_site(0)
-        self.expect_failed_backup("different incarnations of site 0")
+        # The site may not have heard of its predecessor yet.
+        self.expect_failed_backup(
+            "different incarnations of site 0|site 0 has started on empty disks"
+        )
 
     def test_erased_cluster_does_not_replace_a_backup(self) -> None:
         self.write_backup()

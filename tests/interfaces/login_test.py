@@ -16,8 +16,8 @@ class LoginTestCase(GatewayTestCase):
         text = self.format_connection_string(overrides)
         return self.enterContext(psycopg.connect(text, autocommit=True))
 
-    def assert_login_fails(self, overrides: str = "") -> None:
-        with self.assertRaisesRegex(psycopg.OperationalError, "authentication failed"):
+    def assert_login_fails(self, overrides: str = "", cause: str = "authentication failed") -> None:
+        with self.assertRaisesRegex(psycopg.OperationalError, cause):
             self.connect(overrides)
 
     def find_node_process(self, site: int) -> int:
@@ -171,4 +171,6 @@ class EmptySiteTest(LoginTestCase):
             self.assertLess(time.monotonic(), end_time)
         port = self.start_gateway("--site", "2")
         for site in (0, 2):
-            self.assert_login_fails(f"port={port} dbname=site{site}")
+            self.assert_login_fails(
+                f"port={port} dbname=site{site}", "site 2 has started on empty disks"
+            )
