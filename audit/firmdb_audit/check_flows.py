@@ -30,6 +30,7 @@ from firmdb_audit.history import (
 # Less than the resolution of a timestamp, and more than the error of its conversion to seconds.
 _ROUNDING_SECONDS = 5e-7
 _VALUE_TOLERANCE = 1e-6
+_MIN_SLOPE_SPAN_SECONDS = 0.4 * WINDOW_SECONDS
 # A window with more unconfirmed samples has too many possible contents, and is not checked.
 _MAX_UNCONFIRMED_COUNT = 8
 # One outcome stands for the consecutive firings that overload skips.
@@ -96,15 +97,22 @@ def _compute_windows(stored: list[FlowSample]) -> list[Row | None]:
         for sample, (start, end) in zip(stored, pairwise(times), strict=False)
     )
     slope = linear_regression(times[first_index:], values).slope
-    windows = (fmean(values), min(values), max(values), slope, integral)
+    excess_span = -times[first_index] - _MIN_SLOPE_SPAN_SECONDS
+    slopes = [slope] * (excess_span > -_ROUNDING_SECONDS) + [None] * (
+        excess_span < _ROUNDING_SECONDS
+    )
+    windows: list[Row | None] = [
+        (fmean(values), min(values), max(values), each, integral) for each in slopes
+    ]
     # The manual does not say whether a gap that only ends within the window counts.
-    return [windows, None] if gaps[first_index - 1] > VALID_FOR_SECONDS else [windows]
+    return [*windows, None] if gaps[first_index - 1] > VALID_FOR_SECONDS else windows
 
 
 def _is_close(expected: Row, actual: Row) -> bool:
     return all(
-        value is not None
-        and math.isclose(model, value, rel_tol=_VALUE_TOLERANCE, abs_tol=_VALUE_TOLERANCE)
+        model is value
+        if model is None or value is None
+        else math.isclose(model, value, rel_tol=_VALUE_TOLERANCE, abs_tol=_VALUE_TOLERANCE)
         for model, value in zip(expected, actual, strict=True)
     )
 

@@ -84,9 +84,11 @@ def check_rule_outcomes(history: History) -> Iterator[Violation]:
     firing_counts = Counter[str]()
     latest_outcomes: dict[str, StreamedOutcome] = {}
     for outcome in outcomes:
-        # Only the next firing replaces one that a restart has interrupted.
+        # Only the next firing replaces one that a restart has interrupted, or that stays due.
         previous = latest_outcomes.get(outcome.token)
-        firing_counts[outcome.token] += previous is None or not previous.is_interrupted
+        firing_counts[outcome.token] += previous is None or not (
+            previous.is_interrupted or previous.is_transient_failure
+        )
         latest_outcomes[outcome.token] = outcome
     once_tokens = {f"{episode}:parent" for episode in history.acknowledged_episodes}
     expired_tokens = {
@@ -109,11 +111,14 @@ def check_expiry_rules(history: History) -> Iterator[Violation]:
         return
     streams = history.streams + history.replayed_streams
     firings = {
-        record.transaction_id: record.silence
+        record.transaction_id: (record.silence, record.is_transient_failure)
         for stream in streams
         for record in stream.records
         if isinstance(record, StreamedOutcome) and record.silence
     }
+    # A transient failure leaves the rule due, so it counts only if no firing follows.
+    final_firings = [silence for silence, stays_due in firings.values() if not stays_due]
+    final_firings += {silence for silence, _ in firings.values()}.difference(final_firings)
     writes = [
         Silence(site, sensor, sampled_at.timestamp())
         for site, _, sensor, sampled_at in history.get_final_rows("audit_silence")
@@ -122,7 +127,7 @@ def check_expiry_rules(history: History) -> Iterator[Violation]:
     for rule, silences, required_silences in (
         (
             "audit_expiry_once",
-            list(firings.values()),
+            final_firings,
             [silence for silence in history.final_silences if silence.site in complete_sites],
         ),
         ("audit_expiry_write", writes, history.final_silences),

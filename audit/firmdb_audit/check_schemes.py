@@ -32,7 +32,7 @@ class _State(NamedTuple):
     previous: Sample | None = None
     is_in_episode: bool = False
     pickup_started_at: float | None = None
-    # A restart has interrupted the episode's latest firing, so a later sample may fire again.
+    # The episode's latest firing has left the rule due, so a later sample may fire again.
     is_interrupted: bool = False
     # It had no child, whose result could have stayed unknown, so one must.
     must_resume: bool = False
@@ -145,11 +145,11 @@ def _group_firings(history: History) -> defaultdict[tuple[int, str, int], list[i
 
 
 def _list_interrupted_firings(history: History) -> dict[tuple[int, str, int], StreamedOutcome]:
-    """Map each firing that a restart interrupted before any write to the outcome that says so."""
+    """Map each firing that left its rule due without a write to the outcome that says so."""
     interrupted: dict[tuple[int, str, int], StreamedOutcome] = {}
     written = set[tuple[int, str, int]]()
     for outcome in history.list_outcomes():
-        if outcome.firing and outcome.is_interrupted:
+        if outcome.firing and (outcome.is_interrupted or outcome.is_transient_failure):
             interrupted[outcome.firing[:3]] = outcome
         elif (
             outcome.firing
@@ -186,7 +186,7 @@ def check_firings(history: History) -> Iterator[Violation]:
                     states = {
                         state._replace(
                             is_interrupted=True,
-                            must_resume=outcome.parent_id is None,
+                            must_resume=outcome.is_interrupted and outcome.parent_id is None,
                             interrupted_at=outcome.received_at,
                         )
                         for state in states

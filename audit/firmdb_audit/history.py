@@ -29,6 +29,14 @@ ALL_FEEDER_COUNT = 5
 STREAMED_TABLES = ("audit_list", "audit_account", "audit_receipt", "audit_log")
 
 Row: TypeAlias = tuple[Any, ...]
+_TRANSIENT_REASONS = (
+    "overload",
+    "conflict",
+    "superseded",
+    "deadline_missed",
+    "leader_changed",
+    "site_unreachable",
+)
 
 
 class Violation(NamedTuple):
@@ -226,6 +234,11 @@ class StreamedOutcome:
     def is_interrupted(self) -> bool:
         """The server says that a restart has made it fail. check_restarts.py verifies that."""
         return self.status != "committed" and self.message.endswith("with a restart of a site")
+
+    @property
+    def is_transient_failure(self) -> bool:
+        """After it, a `once` rule stays due unless the firing has written: docs/rules.md."""
+        return self.status in ("aborted", "refused") and self.reason in _TRANSIENT_REASONS
 
 
 @dataclass

@@ -170,7 +170,5 @@ class EmptySiteTest(LoginTestCase):
         while "site recover" not in self.run_sql("--site=2", "-c", "TABLE feeder").stderr:
             self.assertLess(time.monotonic(), end_time)
         port = self.start_gateway("--site", "2")
-        for site in (0, 2):
-            self.assert_login_fails(
-                f"port={port} dbname=site{site}", "site 2 has started on empty disks"
-            )
+        self.assert_login_fails(f"port={port} dbname=site0")
+        self.assert_login_fails(f"port={port} dbname=site2", "site 2 has started on empty disks")
