@@ -7,10 +7,15 @@ protocol::HistoryMark make_history_mark(const state::ShardState& state) {
           state.clock.horizon};
 }
 
+bool has_other_incarnation(const state::ShardState& state,
+                           const std::optional<protocol::HistoryMark>& mark) {
+  return mark && mark->incarnation != 0 && mark->incarnation != state.get_disk_incarnation();
+}
+
 bool lacks_history(const state::ShardState& state,
                    const std::optional<protocol::HistoryMark>& mark) {
-  return mark && ((mark->incarnation != 0 && mark->incarnation != state.get_disk_incarnation()) ||
-                  !state.history.contains({mark->run, mark->entry_count}));
+  return has_other_incarnation(state, mark) ||
+         (mark && !state.history.contains({mark->run, mark->entry_count}));
 }
 
 // Invariant: the client's point was committed before its Hello arrived. A leader that a majority

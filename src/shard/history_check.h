@@ -7,6 +7,9 @@
 namespace firmdb::shard {
 
 protocol::HistoryMark make_history_mark(const state::ShardState& state);
+/// True if `mark` is from other disks than those of `state`.
+bool has_other_incarnation(const state::ShardState& state,
+                           const std::optional<protocol::HistoryMark>& mark);
 /// True at a leader that is deposed, or whose site has been erased or has returned to older files.
 bool lacks_history(const state::ShardState& state,
                    const std::optional<protocol::HistoryMark>& mark);

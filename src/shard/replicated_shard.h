@@ -186,7 +186,7 @@ class ReplicatedShard final : public Shard, private replication::StateMachine {
                              const protocol::AdvanceVersion& request);
   [[nodiscard]] bool may_administer(const Login& login) const;
   [[nodiscard]] bool is_administrator(const std::string& role) const;
-  [[nodiscard]] protocol::LeaderInfo make_leader_info(protocol::ClientRank rank) const;
+  [[nodiscard]] protocol::LeaderInfo make_leader_info(const Login& login) const;
   [[nodiscard]] ClientLink make_link() const { return {node_, replica_.get_term()}; }
 
   ClientForwarder forwarder_;

@@ -97,7 +97,7 @@ bool ReplicatedShard::handle_client_message(PeerId peer, ByteView message, bool 
     const bool is_early = is_awaiting_first_commit() && envelope->term == replica_.get_term();
     if (!is_early || !buffer_early_request(peer, message)) {
       // A client that is told of no leader repeats its requests when this replica serves.
-      protocol::LeaderInfo info = make_leader_info(login->rank);
+      protocol::LeaderInfo info = make_leader_info(*login);
       info.is_leader = info.is_leader && !is_early;
       make_link().send_reply(peer, info, 0);
     }
@@ -132,7 +132,7 @@ MonotonicTime ReplicatedShard::continue_announcement() {
   }
   return clients_.continue_announcement(
       node_.now.monotonic, [this](PeerId peer, const Login& login) {
-        make_link().send_reply(peer, make_leader_info(login.rank), kControlPriority);
+        make_link().send_reply(peer, make_leader_info(login), kControlPriority);
         report_home_state(peer);
         node_.work_count += kAnnouncementWorkCount;
       });
@@ -188,17 +188,23 @@ bool ReplicatedShard::is_administrator(const std::string& role) const {
   return role == program::kAdministratorRole || (defined != nullptr && defined->is_administrator);
 }
 
-protocol::LeaderInfo ReplicatedShard::make_leader_info(protocol::ClientRank rank) const {
+// Invariant (P1): a client repeats no request at a log that lacks its history. The replica drops
+// such a request only until the next Hello, and a delayed copy can arrive after that.
+protocol::LeaderInfo ReplicatedShard::make_leader_info(const Login& login) const {
   const txn::CatalogCache& catalogs = programs_.get_catalogs();
   const bool is_early = is_awaiting_first_commit();
-  return {.is_leader = (is_leader() && !is_rollback_suspected_) || is_early,
+  // Before its first commit, a leader has not applied all entries that a client has seen.
+  const bool is_serving =
+      is_early ? !has_other_incarnation(*state_, login.history)
+               : is_leader() && !is_rollback_suspected_ && !lacks_history(*state_, login.history);
+  return {.is_leader = is_serving,
           .steady_time = node_.get_steady_time(),
           .catalog_version = catalogs.has_reached(0) ? catalogs.get_latest()->source.version : 0,
           .error = find_outage(),
           .min_timeout = txn::estimate_min_timeout(node_, router_),
           .step_offset = is_early ? state_->clock.step_offset : node_.steps.get_offset(),
           .layout = configured_layout_,
-          .hello_interval = clients_.get_hello_interval(rank),
+          .hello_interval = clients_.get_hello_interval(login.role.empty() ? 0 : login.rank),
           .shard_count = node_.topology.get_shard_count(node_.id.site),
           .catalog_writer = state_->catalog.get_head().writer};
 }
@@ -223,17 +229,13 @@ void ReplicatedShard::handle_hello(PeerId peer, Login login, const protocol::Hel
   login.rank = std::min(hello.rank, protocol::kMaxClientRank);
   clients_.set_login(peer, login);
 
-  protocol::LeaderInfo reply = make_leader_info(error ? 0 : login.rank);
+  protocol::LeaderInfo reply = make_leader_info(login);
   reply.hello_sent_at = hello.sent_at;
   if (error) {
     reply.error = std::move(error);
   }
-  if (leader_ && !is_rollback_suspected_) {
-    if (lacks_history(*state_, hello.history)) {
-      reply.is_leader = false;
-    } else {
-      reply.history = make_history_mark(*state_);
-    }
+  if (leader_ && !is_rollback_suspected_ && !lacks_history(*state_, hello.history)) {
+    reply.history = make_history_mark(*state_);
   }
   if (leader_) {
     check_client_history(login);

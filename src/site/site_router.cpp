@@ -76,7 +76,8 @@ void SiteRouter::set_own_term(state::Term term) {
 void SiteRouter::transmit_envelope(ShardId shard, const SendOptions& options,
                                    bool is_for_all_replicas) {
   const Peer& peer = peers_[shard];
-  if (peer.term != state::Term{} && !is_for_all_replicas) {
+  // A loading shard sends no heartbeats, so a peer's next leader may not announce itself to it.
+  if (peer.term != state::Term{} && !is_for_all_replicas && !recovery_->is_loading) {
     node_.network.send_message(to_peer_id(make_node_id(shard, peer.leader)), envelope_.get_view(),
                                options);
     return;
