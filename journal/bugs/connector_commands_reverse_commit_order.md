@@ -10,5 +10,5 @@
 - **Failed attempts:** Superseding every older command was rejected. The connector cannot tell a log of one breaker's commands from one
   topic for several breakers, where that would withhold a trip. Holding the trip back until the earlier decision arrives would make it wait
   for another site.
-- **Tests:** `CommandQueueTest.OlderMinorCommandDoesNotUndoATripOfItsTopic`, and `tests/repro/connector_commands_reverse_commit_order.py`.
-- **Cost:** On a topic that several devices share, a command can be reported instead of sent. The script now also counts reports.
+- **Tests:** `TopicOrderTest`, and `tests/repro/connector_commands_reverse_commit_order.py`.
+- **Cost:** On a topic that several devices share and that has a column outside the key, a command can be reported instead of sent. The script now also counts reports.

@@ -8,5 +8,4 @@
 - **Rejected:** The kernel's receive time, as for C37.118: TCP gives merged segments the time of the last one.
 - **Limit:** A delay before the connector's socket, such as a paused broker or a broker's own smaller window, is invisible to `arrival`.
 - **Tests:** `connect.MqttArrivalTest.PauseDoesNotRenewTheWaitingMessages`, `connect.ArrivalClockTest`, and the script.
-- **Cost:** With `arrival`, one more system call for each message, and 100 wake-ups a second. Such a reconnection also drops the waiting messages of the file's
-  other readings.
+- **Cost:** With `arrival`, one more system call for each message, and 100 wake-ups a second.

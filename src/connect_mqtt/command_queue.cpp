@@ -53,6 +53,16 @@ const char* find_mismatch(const ChangedTable* table, const CommandMapping& comma
              : nullptr;
 }
 
+/// True if the topic has a column outside the key, as does a log of commands with a topic for each
+/// device. Otherwise the rows of one topic are different devices, whose commands replace no other.
+bool has_device_level(const CommandMapping& command) {
+  return std::ranges::any_of(command.topic_levels, [&](const auto& level) {
+    const auto* column = std::get_if<std::size_t>(&level);
+    return column != nullptr && *column != command.table->site_column &&
+           std::ranges::count(command.table->key_columns, *column) == 0;
+  });
+}
+
 /// Names the values of `change` by its own table's columns, or else by their positions from 1.
 CommandMapping make_report_mapping(const Change& change) {
   const auto table = std::make_shared<program::Table>();
@@ -93,7 +103,7 @@ void CommandQueue::add_change(std::uint64_t sequence, const Change& change, Wall
   entry.send_time = now + std::clamp((entry.deadline - now) / 2, Duration(), standby_delay_);
   try {
     entry.message.topic = make_command_topic(*command, change.row);
-    if (record_topic_order(entry.message.topic, change)) {
+    if (!has_device_level(*command) || record_topic_order(entry.message.topic, change)) {
       queue_command(sequence, change.criticality);
     } else {
       report_command(

@@ -19,8 +19,6 @@ constexpr std::uint16_t kPlainPort = 1883;
 constexpr std::uint16_t kTlsPort = 8883;
 constexpr std::size_t kMaxTopicBytes = 65'535;
 constexpr std::string_view kSharePrefix = "$share/";
-/// A shorter stall is no reason to lose the messages of a reconnection.
-constexpr Duration kMinBacklogAge = std::chrono::milliseconds(500);
 
 bool is_valid_string(std::string_view text) {
   return !text.empty() && text.size() <= kMaxTopicBytes &&
@@ -219,13 +217,6 @@ Mapping parse_mapping(std::string_view text, const std::string& file_name,
   });
   if (mapping.readings.empty() && mapping.commands.empty()) {
     throw config::ConfigError(file_name + ": needs a [[reading]] or a [[command]]");
-  }
-  for (const ReadingMapping& reading : mapping.readings) {
-    if (reading.uses_arrival()) {
-      std::optional<Duration>& max_age = mapping.broker.max_backlog_age;
-      max_age = std::min(max_age.value_or(Duration::max()),
-                         std::max(reading.row.table->valid_for, kMinBacklogAge));
-    }
   }
   return mapping;
 }

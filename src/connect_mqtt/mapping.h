@@ -19,7 +19,7 @@ struct BrokerOptions {
   std::string key_file;
   /// Selects among the addresses of `host`.
   std::size_t address_index = 0;
-  /// Set if a reading uses "arrival". A connection whose messages may have waited this long is
+  /// Set if the readings use "arrival". A connection whose messages may have waited this long is
   /// closed, which discards those that the broker still holds and that no clock here can date.
   std::optional<Duration> max_backlog_age{};
 };

@@ -92,10 +92,8 @@ void Connection::serve_client(MessageStream& stream) {
 std::size_t Connection::read_bytes(char* buffer, std::size_t capacity) {
   boost::system::error_code error;
   const auto target = asio::buffer(buffer, capacity);
-  idle_start_ = Clock::now();
   const std::size_t byte_count =
       tls_stream_ ? tls_stream_->read_some(target, error) : socket_.read_some(target, error);
-  idle_start_ = Clock::time_point::max();
   throw_if_failed(error);
   return byte_count;
 }

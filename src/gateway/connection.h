@@ -30,7 +30,6 @@ class Connection final : private Transport, public LimitedSession {
   ~Connection() override;
 
   void shut_down_socket() const override;
-  [[nodiscard]] Clock::time_point get_idle_start() const override { return idle_start_; }
   [[nodiscard]] bool has_finished() const { return has_finished_; }
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
   [[nodiscard]] std::chrono::steady_clock::time_point get_accept_time() const {
@@ -50,7 +49,6 @@ class Connection final : private Transport, public LimitedSession {
   const int descriptor_;
   std::optional<boost::asio::ssl::stream<boost::asio::ip::tcp::socket&>> tls_stream_;
   const std::chrono::steady_clock::time_point accept_time_ = std::chrono::steady_clock::now();
-  std::atomic<Clock::time_point> idle_start_ = Clock::time_point::max();
   std::atomic<bool> is_authenticated_ = false;
   std::atomic<bool> has_finished_ = false;
   std::thread thread_;

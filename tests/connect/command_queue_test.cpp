@@ -140,18 +140,37 @@ TEST_F(CommandQueueTest, CriticalCommandLeavesBeforeTenThousandMinorOnes) {
   EXPECT_EQ(take_publications(queue_, 0ms).size(), 10'000);
 }
 
-TEST_F(CommandQueueTest, OlderMinorCommandDoesNotUndoATripOfItsTopic) {
-  std::uint64_t sequence = 0;
-  for (const auto& [breaker, criticality, timestamp] :
-       {std::tuple("a", 15, 5U), {"a", 8, 4U}, {"b", 8, 4U}, {"a", 8, 7U}, {"a", 15, 6U}}) {
-    Change change = make_change(breaker, 100ms, criticality);
-    change.timestamp = Timestamp{timestamp};
-    queue_.add_change(++sequence, change, kStart);
+class TopicOrderTest : public CommandQueueTest {
+ protected:
+  /// Each command has its own row. The second one has committed before the first.
+  std::vector<std::string> publish_commands(const std::string& topic) {
+    mapping_.commands =
+        parse_mapping(
+            "cursor = 'bay'\nbroker.host = 'broker'\n[[command]]\ntable = 'command'\n"
+            "topic = '" +
+                topic + "'",
+            "m.toml", find_test_table)
+            .commands;
+    std::uint64_t sequence = 0;
+    for (const auto& [step, criticality, timestamp] :
+         {std::tuple(1, 15, 5U), {1, 8, 4U}, {2, 8, 4U}, {1, 8, 7U}, {1, 15, 6U}}) {
+      Change change = make_change(std::to_string(++sequence), 100ms, criticality);
+      change.row.back() = step;
+      change.timestamp = Timestamp{timestamp};
+      queue_.add_change(sequence, change, kStart);
+    }
+    return take_publications(queue_, 0ms);
   }
-  EXPECT_THAT(take_publications(queue_, 0ms),
-              ElementsAre("breaker/a/set", "breaker/a/set", "breaker/a/set", "breaker/b/set",
-                          "superseded"));
+};
+
+TEST_F(TopicOrderTest, OlderMinorCommandDoesNotUndoATripOfItsDevice) {
+  EXPECT_THAT(publish_commands("device/{step}"),
+              ElementsAre("device/1", "device/1", "device/1", "device/2", "superseded"));
   EXPECT_THAT(recorder_.log, testing::HasSubstr(R"("sequence":"2")"));
+}
+
+TEST_F(TopicOrderTest, TopicThatNamesNoDeviceLosesNoCommand) {
+  EXPECT_EQ(publish_commands("bay/{site}"), std::vector<std::string>(5, "bay/0"));
 }
 
 TEST_F(CommandQueueTest, ReportsACommandThatTheBrokerAcceptsAfterItsDeadline) {

@@ -151,15 +151,16 @@ TEST_F(MqttConnectorTest, PublishesReadingsBesideMalformedAndRetainedOnes) {
 
 class MqttArrivalTest : public MqttConnectorTest {
  protected:
-  void start_feed(const std::string& topic_filter) {
+  void start_feed(const std::string& topic_filter, const std::string& other_readings = "") {
     start_connector("connector", "mqtt",
                     fmt::format(R"(broker = {{ host = "127.0.0.1", port = {} }}
         [[reading]]
         topic = "{}"
         table = "meter"
         constants = {{ site = 0, label = "" }}
-        columns = {{ id = "topic:2", kw = "payload", sampled_at = "arrival" }})",
-                                port_, topic_filter));
+        columns = {{ id = "topic:2", kw = "payload", sampled_at = "arrival" }}
+        {})",
+                                port_, topic_filter, other_readings));
     wait_for_output("connector", "readings: connected");
   }
 
@@ -193,6 +194,22 @@ TEST_F(MqttArrivalTest, PauseDoesNotRenewTheWaitingMessages) {
   EXPECT_EQ(commit_statement("SELECT sampled_at < $1 FROM meter WHERE site = 0 AND id = 1",
                              {published_at})[0][0],
             Value(true));
+}
+
+TEST_F(MqttArrivalTest, PauseDropsOnlyTheBacklogOfAShortValidity) {
+  apply_definitions(R"(CREATE TABLE pulse (site integer PRIMARY KEY, sampled_at timestamptz)
+      WITH (site_column = site, time_column = sampled_at, valid_for = '500ms'))");
+  start_broker();
+  start_feed("meter/+", R"([[reading]]
+        topic = "pulse"
+        table = "pulse"
+        constants = { site = 0 }
+        columns = { sampled_at = "arrival" })");
+  programs_.at("connector").send_signal(SIGSTOP);
+  run_tool(fmt::format("mosquitto_pub -h 127.0.0.1 -p {} -q 1 -t meter/1 -m 1", port_));
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  programs_.at("connector").send_signal(SIGCONT);
+  EXPECT_TRUE(wait_for_integer("SELECT count(*) FROM meter", 1));
 }
 
 TEST_F(MqttArrivalTest, SharedSubscriptionDeliversReadings) {

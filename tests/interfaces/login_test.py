@@ -26,7 +26,7 @@ class LoginTestCase(GatewayTestCase):
 
 
 class SessionLimitTest(LoginTestCase):
-    def test_login_displaces_only_dropped_and_less_critical_roles(self) -> None:
+    def test_login_displaces_only_dropped_roles(self) -> None:
         admin = self.connect()
         for role, criticality in [("leaked", 15), ("report", 0), ("dispatcher", 15)]:
             admin.execute(f"CREATE ROLE {role} PASSWORD 'secret'")
@@ -39,19 +39,15 @@ class SessionLimitTest(LoginTestCase):
         def assert_closed(session: psycopg.Connection) -> None:
             self.assertRaises(psycopg.OperationalError, session.execute, "SHOW criticality")
 
-        leaked, active_report, idle_report = log_in("leaked"), log_in("report"), log_in("report")
-        self.assertRaisesRegex(psycopg.OperationalError, "max-connections", log_in, "report")
-        admin.execute("DROP ROLE leaked")
-        last_report = log_in("report")
-        assert_closed(leaked)
-        active_report.execute("SHOW criticality")
-        log_in("dispatcher")
-        assert_closed(idle_report)
-        for _ in range(2):
-            self.connect(f"port={port}")
-        assert_closed(active_report)
-        assert_closed(last_report)
+        leaked, *reports = log_in("leaked"), log_in("report"), log_in("report")
         self.assertRaisesRegex(psycopg.OperationalError, "max-connections", log_in, "dispatcher")
+        admin.execute("DROP ROLE leaked")
+        log_in("dispatcher")
+        assert_closed(leaked)
+        # A feed's role has the default max_criticality too.
+        self.assertRaisesRegex(psycopg.OperationalError, "max-connections", log_in, "dispatcher")
+        for report in reports:
+            report.execute("SHOW criticality")
 
 
 class AddedSiteTest(LoginTestCase):
