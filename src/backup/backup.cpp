@@ -5,7 +5,8 @@
 #include "backup/saved_ledgers.h"
 #include "backup/snapshot.h"
 #include "program/added_columns.h"
-#include "protocol/client_messages.h"
+#include "program/missing_data.h"
+#include "protocol/sensor_rows.h"
 #include "session/sql_error.h"
 
 namespace firmdb::backup {
@@ -29,10 +30,14 @@ std::vector<ScanPage> scan_in_parallel(Client& client, const std::vector<ScanReq
 /// Reads the next page of every unfinished site in each round. Returns the row count. The rows of a
 /// `table` without columns stay as they are.
 std::uint64_t copy_table(Client& client, const program::Table& table, Snapshot& snapshot,
-                         BackupWriter& writer) {
+                         BackupWriter& writer, bool lacks_sensor_values = false) {
+  const bool is_reading = table.kind == program::TableKind::kReading;
+  const std::string name = is_reading && !lacks_sensor_values
+                               ? std::string(protocol::kStoredSamplesPrefix) + table.name
+                               : table.name;
   std::vector<ScanRequest> requests;
   for (const auto& [site, start_key] : snapshot.get_start_keys()) {
-    requests.push_back({site, table.name, snapshot.get_header().timestamp, start_key, table.id});
+    requests.push_back({site, name, snapshot.get_header().timestamp, start_key, table.id});
   }
   std::uint64_t row_count = 0;
   while (!requests.empty()) {
@@ -41,7 +46,10 @@ std::uint64_t copy_table(Client& client, const program::Table& table, Snapshot& 
       row_count += pages[index].rows.size();
       // The site's catalog version may differ from the backup's.
       for (Row& row : pages[index].rows) {
-        if (!table.columns.empty()) {
+        if (is_reading) {
+          row = lacks_sensor_values ? program::make_unknown_sample(table, row)
+                                    : program::resize_stored_sample(table, std::move(row));
+        } else if (!table.columns.empty()) {
           program::resize_row(table, row);
         }
       }
@@ -81,6 +89,13 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
   BackupHeader header = snapshot.get_header();
   header.cluster_name = cluster_name;
   header.has_sensors_and_ledgers = true;
+  const StepRunner run_steps = std::bind_front(run_recovery_steps, std::ref(client));
+  // Version 7 saves no episode of an expiry rule, so a loaded sensor's expiry would act again.
+  header.lacks_sensor_values =
+      std::ranges::any_of(
+          snapshot.get_tables().tables,
+          [](const auto& table) { return table->kind == program::TableKind::kReading; }) &&
+      fetch_cluster_version(run_steps, snapshot.get_shards()) < kClusterVersion8;
   check_erased_cluster(header, path);
 
   BackupWriter writer(path, header);
@@ -92,7 +107,7 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
   // A scan passes every sample that is newer than the snapshot, so the sensors come first.
   for (const auto& table : snapshot.get_tables().tables) {
     if (table->kind == program::TableKind::kReading) {
-      copy_table(client, *table, snapshot, writer);
+      copy_table(client, *table, snapshot, writer, header.lacks_sensor_values);
     }
   }
   for (const auto& table : snapshot.get_tables().tables) {
@@ -103,9 +118,8 @@ BackupSummary copy_snapshot(Client& client, const std::filesystem::path& path,
   // By now, each home has logged the outcomes of the commits in the snapshot.
   copy_table(client, {.name = std::string(protocol::kEpisodeTable)}, snapshot, writer);
   copy_table(client, {.name = std::string(protocol::kStepTable)}, snapshot, writer);
-  copy_ledgers(std::bind_front(run_recovery_steps, std::ref(client)),
-               {snapshot.get_shards().begin(), snapshot.get_shards().end()}, skipped_shards,
-               [&](const RowBatch& batch) { writer.write_batch(batch); });
+  copy_ledgers(run_steps, {snapshot.get_shards().begin(), snapshot.get_shards().end()},
+               skipped_shards, [&](const RowBatch& batch) { writer.write_batch(batch); });
   if (client.get_history_loss_count() != history_loss_count) {
     throw std::runtime_error("a site was erased or returned to older files during the backup");
   }

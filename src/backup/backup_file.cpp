@@ -58,6 +58,11 @@ std::vector<std::string> list_warnings(const BackupHeader& header) {
         get_shard_index(shard) == 0 ? " and hold-offs" : "", get_site(shard),
         get_shard_index(shard)));
   }
+  if (header.lacks_sensor_values) {
+    warnings.emplace_back(
+        "the backup precedes `firmdb upgrade finalize`, so it lacks the sensors' last values: "
+        "until a loaded sensor reports, `last_known` fails and its expiry fires no rule");
+  }
   return warnings;
 }
 
@@ -117,7 +122,8 @@ BackupReader::BackupReader(std::istream& stream) : stream_(stream) {
     }
     if (version < 4) {
       payload += encode_bytes(header_.cluster_name) + encode_bytes(header_.arming_changes) +
-                 encode_bytes(header_.has_sensors_and_ledgers);
+                 encode_bytes(header_.has_sensors_and_ledgers) +
+                 encode_bytes(header_.lacks_sensor_values);
     }
     header_ = decode_record<BackupHeader>(payload);
   } else {

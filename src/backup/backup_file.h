@@ -34,6 +34,8 @@ struct BackupHeader {
   /// The latest change of each rule that was ever armed or disarmed.
   std::vector<SnapshotState::ArmingChange> arming_changes;
   bool has_sensors_and_ledgers = false;
+  /// A shard had cluster version 7, so the sensors are those of program::make_unknown_sample().
+  bool lacks_sensor_values = false;
 };
 
 /// Returns the tables of `catalog`, without its other definitions.
@@ -48,7 +50,7 @@ struct RowBatch {
   std::vector<Row> rows;
 };
 
-/// Returns the row of protocol::RestoreEpisodes for the last `sample` of a sensor of `table`.
+/// Returns the row of protocol::RestoreEpisodes for the stored `sample` of a sensor of `table`.
 Row make_sensor_row(const program::Table& table, const Row& sample);
 
 /// Writes a temporary file, which the destructor deletes unless commit_file() has renamed it.

@@ -59,6 +59,19 @@ std::set<ShardId> list_undecided_homes(const StepRunner& run_steps, std::set<Sha
 
 }  // namespace
 
+ClusterVersion fetch_cluster_version(const StepRunner& run_steps,
+                                     const std::vector<ShardId>& shards) {
+  Requests requests;
+  for (const ShardId shard : shards) {
+    requests.emplace_back(shard, state::RecoveryRequest{});
+  }
+  ClusterVersion version = std::numeric_limits<ClusterVersion>::max();
+  for (const auto& survey : call_shards<state::ShardSurvey>(run_steps, requests)) {
+    version = std::min(version, survey.version.active);
+  }
+  return version;
+}
+
 void copy_ledgers(const StepRunner& run_steps, const std::set<ShardId>& saved_shards,
                   const std::set<ShardId>& skipped_shards,
                   const std::function<void(const RowBatch&)>& save) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "backup/backup_file.h"
+#include "base/cluster_version.h"
 
 namespace firmdb::backup {
 
@@ -19,6 +20,10 @@ struct LedgerColumn {
 /// As run_recovery_steps().
 using StepRunner =
     std::function<std::vector<Result<Bytes>>(std::vector<std::pair<ShardId, Bytes>> calls)>;
+
+/// Returns the lowest active version of `shards`.
+ClusterVersion fetch_cluster_version(const StepRunner& run_steps,
+                                     const std::vector<ShardId>& shards);
 
 /// Call it after the rows of `saved_shards` are read. Passes to `save` what those have of
 /// `skipped_shards`, and of each home that leaves a transaction undecided. Any other home knows the

@@ -71,6 +71,30 @@ std::optional<Row> decode_kept_data(const Table& table, ByteView stored, bool is
   return values;
 }
 
+Row resize_stored_sample(const Table& table, Row stored) {
+  const EncodedRow encoded = encode_bytes(stored);
+  if (!is_missing_sample(table, encoded)) {
+    resize_row(table, stored);
+    return contains_nan(encode_bytes(stored)) ? make_unknown_sample(table, stored) : stored;
+  }
+  stored.resize(count_sample_values(table, stored.size()));
+  resize_row(table, stored);
+  const EncodedRow resized = encode_missing_sample(table, encode_bytes(stored), encoded);
+  // The NaN may be in a column that `table` lacks, or be that of make_unknown_sample().
+  return contains_nan(resized) ? *decode_bytes<Row>(resized) : make_unknown_sample(table, stored);
+}
+
+Row make_unknown_sample(const Table& table, const Row& sample) {
+  Row values(2 * table.columns.size());
+  for (const ColumnIndex column : table.primary_key) {
+    values[column] = sample.at(column);
+  }
+  values[table.time_column] = sample.at(table.time_column);
+  // The table may have no column that can take the NaN. No reader sees this value.
+  values[table.columns.size() + table.site_column] = std::nan("");
+  return values;
+}
+
 EncodedRow to_visible_row(const Table& table, EncodedRow stored) {
   if (ByteReader(stored).read_varint() == table.columns.size() && table.added_column_count == 0) {
     return stored;

@@ -27,6 +27,13 @@ std::optional<Row> decode_last_data(const Table& table, ByteView stored);
 /// values. `is_released` is that of the version `stored`.
 std::optional<Row> decode_kept_data(const Table& table, ByteView stored, bool is_released);
 
+/// Returns `stored` for the columns of `table`. That has twice their number if it has no data.
+Row resize_stored_sample(const Table& table, Row stored);
+
+/// Returns the row to store for the sensor of `sample` if none of its values is known. Queries of
+/// that sensor fail, its next sample has no OLD row, and its expiry raises no event.
+Row make_unknown_sample(const Table& table, const Row& sample);
+
 /// Returns the row as it was written or published, with the added columns that it lacks.
 EncodedRow to_visible_row(const Table& table, EncodedRow stored);
 

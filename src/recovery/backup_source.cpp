@@ -7,6 +7,7 @@
 #include "net/descriptor.h"
 #include "program/added_columns.h"
 #include "program/key.h"
+#include "program/missing_data.h"
 #include "program/shard_map.h"
 #include "shard/episode_backup.h"
 
@@ -117,13 +118,19 @@ void BackupSource::visit_table_rows(
       return;
     }
     for (const Row& row : batch.rows) {
-      if (row.size() != saved->columns.size()) {
+      const bool is_sample = kind == program::TableKind::kReading;
+      if (row.size() != saved->columns.size() &&
+          (!is_sample || row.size() != 2 * saved->columns.size())) {
         throw std::runtime_error(
             fmt::format("a row of {} in the backup has {} columns", batch.table, row.size()));
       }
       if (const Value& site = row[table->site_column]; is_lost(site)) {
         Row values = row;
-        program::resize_row(*table, values);
+        if (is_sample) {
+          values = program::resize_stored_sample(*table, std::move(values));
+        } else {
+          program::resize_row(*table, values);
+        }
         visit(*table, static_cast<SiteId>(std::get<std::int64_t>(site)), values);
       }
     }
@@ -144,11 +151,9 @@ void BackupSource::visit_rows(const RowVisitor& visit) {
       });
 }
 
-void BackupSource::visit_sensors(const std::function<void(Row)>& visit) {
-  visit_table_rows(program::TableKind::kReading,
-                   [&](const program::Table& table, SiteId /*site*/, const Row& sample) {
-                     visit(backup::make_sensor_row(table, sample));
-                   });
+void BackupSource::visit_sensors(const SensorVisitor& visit) {
+  visit_table_rows(program::TableKind::kReading, [&](const program::Table& table, SiteId /*site*/,
+                                                     const Row& sample) { visit(table, sample); });
 }
 
 SavedState BackupSource::get_saved_state() const {

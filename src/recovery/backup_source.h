@@ -30,7 +30,7 @@ class BackupSource final : public RowSource {
   }
   void visit_rows(const RowVisitor& visit) override;
   [[nodiscard]] bool has_sensors() const override { return header_.has_sensors_and_ledgers; }
-  void visit_sensors(const std::function<void(Row)>& visit) override;
+  void visit_sensors(const SensorVisitor& visit) override;
   [[nodiscard]] SavedState get_saved_state() const override;
 
  private:

@@ -109,6 +109,10 @@ std::string format_report(const LossReport& report) {
   for (const auto& [id, procedure] : report.canceled_firings) {
     fmt::format_to(output, "canceled {} procedure={}\n", to_string(id), procedure);
   }
+  for (const auto& [id, procedure] : report.handed_over_firings) {
+    fmt::format_to(output, "handed_over {} procedure={} site={}\n", to_string(id), procedure,
+                   get_site(get_home_shard(id)));
+  }
   for (const auto& [rule, sensor] : report.episodes) {
     fmt::format_to(output, "{} rule={} sensor={}\n",
                    report.keeps_episodes ? "kept_episode" : "dropped_episode", rule, sensor);

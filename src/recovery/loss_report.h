@@ -41,6 +41,8 @@ struct LossReport {
   bool keeps_episodes = false;
   /// `source_timestamps` as site times.
   absl::btree_map<ShardId, WallTime> source_times;
+  /// Their homes survive, and run each that has reached them.
+  std::vector<state::PendingFiring> handed_over_firings;
 
   [[nodiscard]] bool is_complete() const;
 };

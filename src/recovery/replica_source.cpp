@@ -3,15 +3,16 @@
 #include <absl/algorithm/container.h>
 #include <fmt/ranges.h>
 
-#include "backup/backup_file.h"
 #include "base/timestamp.h"
-#include "program/added_columns.h"
 #include "program/key.h"
 #include "program/missing_data.h"
 #include "program/rule_hold_off.h"
+#include "program/rule_set.h"
 #include "program/stored_rows.h"
+#include "session/sql_error.h"
 #include "shard/episode_backup.h"
 #include "shard/stored_data.h"
+#include "sql/compiler.h"
 #include "storage/data_directory.h"
 #include "storage/file_log_store.h"
 
@@ -38,6 +39,15 @@ void mark_handed_members(state::ShardState& state) {
       members.mark_unknown(firing);
     }
   });
+}
+
+std::shared_ptr<const program::Catalog> compile_definitions(const DefinitionMap& definitions) {
+  program::CatalogSource source;
+  for (const auto& [id, definition] : definitions) {
+    source.definitions.push_back(definition);
+    source.next_id = id + 1;
+  }
+  return session::get_or_throw(sql::compile_catalog(source));
 }
 
 }  // namespace
@@ -341,7 +351,7 @@ void ReplicaSource::visit_rows(const RowVisitor& visit) {
   }
 }
 
-void ReplicaSource::visit_sensors(const std::function<void(Row)>& visit) {
+void ReplicaSource::visit_sensors(const SensorVisitor& visit) {
   for (const auto& [shard, replica] : replicas_) {
     const state::SensorStore& sensors = replica.state->rows.sensors;
     for (const auto& [id, stored] : sensors.get_tables()) {
@@ -353,10 +363,8 @@ void ReplicaSource::visit_sensors(const std::function<void(Row)>& visit) {
       sensors.visit_range(*stored, {range.begin, range.end}, true,
                           [&](ByteView /*key*/, const state::Version& latest) {
                             if (!latest.row.empty()) {
-                              Row sample = program::decode_last_data(*table, latest.row)
-                                               .value_or(decode_bytes<Row>(latest.row).value());
-                              program::resize_row(*table, sample);
-                              visit(backup::make_sensor_row(*table, sample));
+                              visit(*table, program::resize_stored_sample(
+                                                *table, decode_bytes<Row>(latest.row).value()));
                             }
                             return true;
                           });
@@ -364,17 +372,23 @@ void ReplicaSource::visit_sensors(const std::function<void(Row)>& visit) {
   }
 }
 
+bool ReplicaSource::may_be_current() const {
+  return std::ranges::none_of(replicas_, [](const auto& entry) { return entry.second.is_deposed; });
+}
+
 SavedState ReplicaSource::get_saved_state() const {
   SavedState saved;
   for (const auto& [shard, replica] : replicas_) {
     state::ShardState& state = *replica.state;
     saved.steady_time = std::max(saved.steady_time, state.clock.horizon + site::kHorizonLag);
+    const auto catalog = compile_definitions(replica.list_current_definitions());
     state.episodes.visit_all([&](const state::RowEpisodes& row) {
       const ByteView sensor = state::EpisodeMap::get_key(row);
       const program::Table* const table = get_match().find_table(program::get_table_id(sensor));
       for (const state::Episode& episode : row.episodes) {
-        // An episode without effect can simply start again.
-        if (table != nullptr && episode.progress.may_have_written()) {
+        const program::Rule* const rule = catalog->rules->find_rule(episode.rule);
+        if (table != nullptr && rule != nullptr && rule->table == table->id &&
+            shard::needs_saving(*rule, episode, kClusterVersion8)) {
           saved.episodes.push_back(
               shard::make_episode_row(state, *table, sensor, episode, state.clock.step_offset));
         }

@@ -32,7 +32,9 @@ class ReplicaSource final : public RowSource {
   [[nodiscard]] std::vector<state::CatalogChunk> list_catalog_chunks() const override;
   void visit_rows(const RowVisitor& visit) override;
   [[nodiscard]] bool has_sensors() const override { return true; }
-  void visit_sensors(const std::function<void(Row)>& visit) override;
+  void visit_sensors(const SensorVisitor& visit) override;
+  [[nodiscard]] bool is_replica() const override { return true; }
+  [[nodiscard]] bool may_be_current() const override;
   [[nodiscard]] SavedState get_saved_state() const override;
 
  private:

@@ -38,6 +38,8 @@ struct SavedState {
 class RowSource {
  public:
   using RowVisitor = std::function<void(ShardId, const state::LoadedRow&)>;
+  /// Takes a result of program::resize_stored_sample().
+  using SensorVisitor = std::function<void(const program::Table&, const Row&)>;
   /// Returns the commit timestamp of a slot, or nullopt for abort.
   using OutcomeFinder = std::function<std::optional<Timestamp>(const state::AttemptId&)>;
 
@@ -85,8 +87,12 @@ class RowSource {
   /// Visits the durable rows and hold-offs of the lost shards.
   virtual void visit_rows(const RowVisitor& /*visit*/) {}
   [[nodiscard]] virtual bool has_sensors() const { return false; }
-  /// Visits the backup::make_sensor_row() of each of their sensors.
-  virtual void visit_sensors(const std::function<void(Row)>& /*visit*/) {}
+  /// Visits each of their sensors.
+  virtual void visit_sensors(const SensorVisitor& /*visit*/) {}
+  /// True if the lost shards kept it up to date, so that its age may be their downtime.
+  [[nodiscard]] virtual bool is_replica() const { return false; }
+  /// False if the lost shards are known to have run after it.
+  [[nodiscard]] virtual bool may_be_current() const { return false; }
   /// Call it after complete_votes().
   [[nodiscard]] virtual SavedState get_saved_state() const { return {}; }
 

@@ -155,7 +155,8 @@ class SiteRecovery {
     LossReport report = settlement.make_report(recovered_at);
     report.warnings = warnings_;
     const ClusterVersion version = get_version().active;
-    SavedStateLoader saved_state(source_, version, report);
+    SavedStateLoader saved_state(
+        source_, version, recovered_at.value_or(make_adoption(surveys_).recovered_at), report);
     // After an admission, the handoffs are the successor's.
     if (version >= kClusterVersion8 && (!recovered_at || !list_loading_shards().empty())) {
       list_handoffs(caller_.fetch_details(survivors_, state::DetailStep{}), report);

@@ -10,8 +10,9 @@ namespace firmdb::recovery {
 class SavedStateLoader {
  public:
   /// Adds to `report`, which has the lost commits of `source`. `version` is the cluster's active
-  /// one. `source` must outlive the loader.
-  SavedStateLoader(RowSource& source, ClusterVersion version, LossReport& report);
+  /// one, and `recovered_at` is the recovery's timestamp. `source` must outlive the loader.
+  SavedStateLoader(RowSource& source, ClusterVersion version, Timestamp recovered_at,
+                   LossReport& report);
 
   /// `shards` must have the catalog, and be loading.
   void load_state(ShardCaller& caller, std::span<const ShardId> shards);
@@ -23,6 +24,10 @@ class SavedStateLoader {
   RowSource& source_;
   SavedState saved_;
   const bool is_supported_;
+  /// The lost shards have run after the source.
+  const bool is_superseded_;
+  /// They may have done so for over 60 s.
+  const bool is_outdated_;
 };
 
 /// Adds the firings that the survivors, of which `details` are, have handed to the lost shards.

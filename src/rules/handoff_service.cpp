@@ -233,8 +233,14 @@ void HandoffService::handle_handoff(ShardId source, site::Handoff& message) {
       [this, source, id, demand = message.demand] { confirm_handoff(source, id, demand); });
 }
 
-// Invariant (P4): it may have run at a lost predecessor, so neither it nor a retry of its key runs.
+// Invariant (P4): it may have run at a lost predecessor, so neither it nor, under cluster version
+// 8, a retry of its key runs.
 void HandoffService::cancel_lost_handoff(ShardId source, const state::Firing& firing) {
+  if (context_.state.version.active < kClusterVersion8) {
+    // No report can list it, so its source must report or retry it.
+    context_.send_completion(source, site::HandoffLogged{firing.id, state::FiringResult::kFailed});
+    return;
+  }
   if (!lost_handoffs_.insert(firing.id).second) {
     return;
   }

@@ -45,19 +45,6 @@ struct ScanCursor {
   program::RuleId first_rule = 0;
 };
 
-/// An episode without effect can simply start again.
-bool needs_saving(const program::Rule& rule, const state::Episode& episode,
-                  ClusterVersion version) {
-  const bool is_of_sensor =
-      rule.event == program::RuleEvent::kReading ||
-      (rule.event == program::RuleEvent::kExpiry && version >= kClusterVersion8);
-  if (!is_of_sensor || episode.is_pending()) {
-    return false;
-  }
-  return episode.progress.may_have_written() ||
-         (rule.repeat != program::RepeatPolicy::kUntilCommitted && !episode.is_due());
-}
-
 /// No result arrives after a restore. An unknown one counts as a write, and a running one, which is
 /// later than the snapshot, as a failure.
 SavedEpisode save_episode(const state::Episode& episode, Duration step_offset) {
@@ -120,6 +107,18 @@ state::Episode load_episode(const SavedEpisode& saved, WallTime original_start,
 }
 
 }  // namespace
+
+bool needs_saving(const program::Rule& rule, const state::Episode& episode,
+                  ClusterVersion version) {
+  const bool is_of_sensor =
+      rule.event == program::RuleEvent::kReading ||
+      (rule.event == program::RuleEvent::kExpiry && version >= kClusterVersion8);
+  if (!is_of_sensor || episode.is_pending()) {
+    return false;
+  }
+  return episode.progress.may_have_written() ||
+         (rule.repeat != program::RepeatPolicy::kUntilCommitted && !episode.is_due());
+}
 
 Row make_episode_row(const state::ShardState& state, const program::Table& table, ByteView sensor,
                      const state::Episode& episode, Duration step_offset) {

@@ -7,6 +7,8 @@
 
 namespace firmdb::shard {
 
+/// False for an episode without effect, which can simply start again.
+bool needs_saving(const program::Rule& rule, const state::Episode& episode, ClusterVersion version);
 /// Returns the row of protocol::kEpisodeTable for an `episode` of `sensor`, a key of `table`.
 /// `step_offset` is that of the episode's steady times.
 Row make_episode_row(const state::ShardState& state, const program::Table& table, ByteView sensor,

@@ -4,9 +4,11 @@
 
 #include "program/key.h"
 #include "program/missing_data.h"
+#include "program/missing_marker.h"
 #include "program/rule_index.h"
 #include "program/rule_set.h"
 #include "program/shard_map.h"
+#include "protocol/sensor_rows.h"
 #include "rules/lost_firing.h"
 #include "shard/episode_backup.h"
 #include "shard/stream_access.h"
@@ -25,20 +27,32 @@ bool has_version_8(const site::LeaderContext& context) {
 }
 
 /// A released sample has NULL in any column but its key and its time.
-bool is_valid_sample(const program::Table& table, const Row& sample) {
-  if (table.kind != program::TableKind::kReading || sample.size() != table.columns.size()) {
-    return false;
-  }
+bool has_valid_types(const program::Table& table, std::span<const Value> sample) {
   for (std::size_t column = 0; column < sample.size(); ++column) {
     const bool is_optional =
         column != table.time_column && std::ranges::count(table.primary_key, column) == 0;
     if (program::to_datum(sample[column]).kind !=
             program::get_datum_kind(table.columns[column].type) &&
-        !(is_optional && std::holds_alternative<Null>(sample[column]))) {
+        !(is_optional && std::holds_alternative<Null>(sample[column])) &&
+        !program::is_missing_marker(table, column, sample[column])) {
       return false;
     }
   }
   return true;
+}
+
+/// Whether `stored` is a result of program::resize_stored_sample().
+bool is_valid_sample(const program::Table& table, const Row& stored) {
+  const std::size_t column_count = table.columns.size();
+  const bool is_missing = program::contains_nan(encode_bytes(stored));
+  if (table.kind != program::TableKind::kReading ||
+      stored.size() != (is_missing ? 2 : 1) * column_count) {
+    return false;
+  }
+  const std::span last_data = std::span(stored).last(column_count);
+  return has_valid_types(table, std::span(stored).first(column_count)) &&
+         (std::holds_alternative<Null>(last_data[table.time_column]) ||
+          has_valid_types(table, last_data));
 }
 
 /// Collects this shard's part of the rows that every shard of a site receives.
@@ -87,15 +101,15 @@ class RowDecoder {
   }
 
   bool try_add_sensor(const Row& row) {
-    if (row.size() != EpisodeColumn::kFirstKeyColumn ||
+    const bool is_superseded = row.size() == protocol::kSupersededSampleColumn + 1;
+    if ((row.size() != EpisodeColumn::kFirstKeyColumn && !is_superseded) ||
         !std::holds_alternative<Null>(row[EpisodeColumn::kRule]) || !has_version_8(context_)) {
       return false;
     }
     const auto* const name = std::get_if<std::string>(&row[EpisodeColumn::kTable]);
     const auto* const encoded = std::get_if<std::string>(&row[EpisodeColumn::kState]);
     const program::Table* const table = name != nullptr ? catalog_.find_table(*name) : nullptr;
-    const std::optional<Row> sample =
-        encoded != nullptr ? decode_bytes<Row>(*encoded) : std::nullopt;
+    std::optional<Row> sample = encoded != nullptr ? decode_bytes<Row>(*encoded) : std::nullopt;
     if (table == nullptr || !sample || !is_valid_sample(*table, *sample)) {
       return false;
     }
@@ -106,12 +120,21 @@ class RowDecoder {
       return true;
     }
     // Every sample that can arrive is newer, whatever the source's clocks were.
+    const WallTime max_time = context_.node.now.wall - table->valid_for - kMinSampleExpiryAge;
     const WallTime sampled_at = context_.node.steps.to_steady_time(
-        std::min(std::get<WallTime>((*sample)[table->time_column]),
-                 context_.node.now.wall - table->valid_for - kMinSampleExpiryAge));
-    const Bytes stored = program::contains_nan(*encoded)
-                             ? program::encode_missing_sample(*table, *encoded, {})
-                             : *encoded;
+        std::min(std::get<WallTime>((*sample)[table->time_column]), max_time));
+    if (is_superseded && table->rule_index != nullptr &&
+        table->rule_index->needs_sample_history()) {
+      // Invariant (P4): a sample that may have had a successor is not the OLD row of another one.
+      sample = program::make_unknown_sample(*table, *sample);
+    } else if (sample->size() > table->columns.size()) {
+      // The last data must precede the start of a restored episode of an expiry rule.
+      if (auto* const last_data_time =
+              std::get_if<WallTime>(&(*sample)[table->columns.size() + table->time_column])) {
+        *last_data_time = std::min(*last_data_time, max_time);
+      }
+    }
+    const Bytes stored = encode_bytes(*sample);
     encode_to(sensors_[table->id],
               state::ReleasedSensor{key, state::kRestoredSampleVersion,
                                     table->to_stored_expiry(sampled_at), stored});

@@ -5,6 +5,7 @@
 #include "program/key.h"
 #include "program/missing_data.h"
 #include "program/rule_hold_off.h"
+#include "protocol/sensor_rows.h"
 #include "shard/episode_backup.h"
 
 namespace firmdb::shard {
@@ -67,6 +68,11 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     scan_episodes(context_, link_, caller, request);
     return Handling::kDone;
   }
+  const bool returns_stored_rows = table == nullptr && caller.role.is_administrator &&
+                                   request.table.starts_with(protocol::kStoredSamplesPrefix);
+  if (returns_stored_rows) {
+    table = caller.catalog->find_table(request.table.substr(protocol::kStoredSamplesPrefix.size()));
+  }
   protocol::ScanReply reply{
       request.request_id, request.timestamp, {}, {}, check_scan(caller, request, table)};
   if (reply.error) {
@@ -95,6 +101,10 @@ Handling TableService::handle_scan(const Caller& caller, protocol::Scan& request
     return Handling::kDeferred;
   } else {
     for (const program::StoredRow& row : rows.get_rows()) {
+      if (returns_stored_rows) {
+        reply.rows.emplace_back(row.row);
+        continue;
+      }
       reply.rows.push_back(table->id == program::kHoldOffsTable
                                ? program::to_current_hold_off(row)
                                : program::to_visible_row(*table, Bytes(row.row)));

@@ -123,19 +123,9 @@ class JoinPlanner {
       }
     }
     propagate_constants(scope_, clause_.conditions.conjuncts);
-    std::vector<JoinCandidate> candidates;
-    candidates.reserve(sources_.size());
-    for (std::size_t index = 0; index < sources_.size(); ++index) {
-      candidates.push_back(describe_table(index));
-      if (requires_readings(index, fresh_tables)) {
-        candidates.back().required_keys = list_required_keys(index);
-      }
-      if (sources_[index].is_history) {
-        require_time_sources(index, candidates.back());
-      }
-    }
+    check_version_7_order(fresh_tables);
     const ExpressionList conjuncts = clause_.conditions.conjuncts;
-    const std::vector<std::size_t> order = choose_join_order(candidates);
+    const std::vector<std::size_t> order = choose_join_order(list_candidates(fresh_tables, false));
     for (const std::size_t index : order) {
       query.joins.push_back(plan_table(
           index, make_scan(sources_[index], fresh_tables[index], last_known_columns[index])));
@@ -148,6 +138,59 @@ class JoinPlanner {
   }
 
  private:
+  /// With `is_version_7`, they are those of the compiler of cluster version 7.
+  std::vector<JoinCandidate> list_candidates(TableSet fresh_tables, bool is_version_7) {
+    std::vector<JoinCandidate> candidates;
+    candidates.reserve(sources_.size());
+    for (std::size_t index = 0; index < sources_.size(); ++index) {
+      candidates.push_back(describe_table(index, is_version_7));
+      if (requires_readings(index, fresh_tables)) {
+        candidates.back().required_keys = list_required_keys(index, is_version_7);
+      }
+      if (sources_[index].is_history) {
+        require_time_sources(index, candidates.back(), is_version_7);
+      }
+    }
+    return candidates;
+  }
+
+  /// A node of cluster version 7 may compile a new definition too. It can choose another order, and
+  /// rejects the catalog if the range of a history relation then has no start.
+  void check_version_7_order(TableSet fresh_tables) {
+    if (scope_.is_client_text || scope_.catalog.is_compiling_stored_definition ||
+        absl::c_none_of(sources_, [](const RowSource& source) { return source.is_history; })) {
+      return;
+    }
+    TableSet joined;
+    for (const std::size_t index : choose_join_order(list_candidates(fresh_tables, true))) {
+      joined.set(index);
+      if (!sources_[index].is_history) {
+        continue;
+      }
+      ExpressionList conjuncts =
+          clause_.left_join_conditions[index].value_or(clause_.conditions).conjuncts;
+      ExpressionList ready;
+      std::ranges::copy_if(conjuncts, std::back_inserter(ready), [&](const Expression* conjunct) {
+        return is_subset(list_tables(conjunct), joined);
+      });
+      ready = localize_list(ready, index);
+      const program::Scan scan = make_scan(sources_[index], true, nullptr);
+      *scan.history = take_sample_times(*scan.table, ready);
+      std::ranges::copy(clause_.conditions.conjuncts, std::back_inserter(conjuncts));
+      for (const Expression* conjunct : conjuncts) {
+        // An upper bound needs no start.
+        ExpressionList remaining{conjunct};
+        if (is_subset(list_tables(conjunct), joined)) {
+          remaining = localize_list(remaining, index);
+          take_sample_times(*scan.table, remaining);
+        }
+        if (!remaining.empty()) {
+          check_range_start(scope_, scan, *conjunct, get_time_cell(index));
+        }
+      }
+    }
+  }
+
   /// Returns the tables of the references of the kind `reference` in `expression`.
   [[nodiscard]] TableSet list_tables(const Expression* expression,
                                      Operation reference = Operation::kColumn) const {
@@ -350,7 +393,7 @@ class JoinPlanner {
 
   /// Makes a history relation follow the tables that name its frames, and if its range has no start
   /// of its own, those that give one.
-  void require_time_sources(std::size_t index, JoinCandidate& candidate) {
+  void require_time_sources(std::size_t index, JoinCandidate& candidate, bool is_version_7) {
     const std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
     ExpressionList own_conjuncts;
     TableSet other_tables;
@@ -361,7 +404,7 @@ class JoinPlanner {
         other_tables |= tables;
         if (tables.none()) {
           own_conjuncts.push_back(localize_expression(conjunct, index));
-        } else if (list_aligned_tables(conjunct).none() &&
+        } else if (!is_version_7 && list_aligned_tables(conjunct).none() &&
                    !list_named_frames(scope_, make_scan(sources_[index], true, nullptr),
                                       {localize_expression(conjunct, index)})
                         .empty()) {
@@ -470,7 +513,7 @@ class JoinPlanner {
     }
   }
 
-  JoinCandidate describe_table(std::size_t index) {
+  JoinCandidate describe_table(std::size_t index, bool is_version_7) {
     const std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
     const ExpressionList& conjuncts = (left_join ? *left_join : clause_.conditions).conjuncts;
     JoinCandidate candidate{sources_[index].table};
@@ -493,15 +536,16 @@ class JoinPlanner {
     if (left_join) {
       candidate.prerequisites = other_tables;
     }
-    add_key_predicates(localize_list(own_conjuncts, index), candidate);
+    add_key_predicates(localize_list(own_conjuncts, index), candidate, is_version_7);
     return candidate;
   }
 
   /// Finds the IN lists and bounds among `conjuncts`, which refer to no other table.
-  void add_key_predicates(const ExpressionList& conjuncts, JoinCandidate& candidate) {
+  void add_key_predicates(const ExpressionList& conjuncts, JoinCandidate& candidate,
+                          bool is_version_7) {
     const std::vector<KeyAlternative> alternatives =
         extract_key_predicates(scope_, *candidate.table, make_conjunction(scope_, conjuncts),
-                               KeyUse::kScan)
+                               KeyUse::kScan, is_version_7)
             .alternatives;
     for (const ColumnIndex column : candidate.table->primary_key) {
       const auto is_restricted = [&](bool is_equality) {
@@ -520,13 +564,13 @@ class JoinPlanner {
   }
 
   /// Returns JoinCandidate::required_keys. A condition applies once all of its tables are joined.
-  std::vector<FixedColumns> list_required_keys(std::size_t index) {
+  std::vector<FixedColumns> list_required_keys(std::size_t index, bool is_version_7) {
     const std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
     const Table& table = *sources_[index].table;
     const Expression* const condition = make_conjunction(
         scope_, localize_list((left_join ? *left_join : clause_.conditions).conjuncts, index));
     const KeyPredicates predicates =
-        extract_key_predicates(scope_, table, condition, KeyUse::kRequiredReadings);
+        extract_key_predicates(scope_, table, condition, KeyUse::kRequiredReadings, is_version_7);
     std::vector<TableSet> conjunct_tables;
     conjunct_tables.reserve(predicates.conjuncts.size());
     for (const Expression* conjunct : predicates.conjuncts) {

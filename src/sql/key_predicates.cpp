@@ -60,14 +60,14 @@ void add_preconditions(Scope& scope, const Expression* wildcard, const Expressio
 /// Invariant: only the last of a list of alternatives can be empty.
 class Extractor {
  public:
-  Extractor(Scope& scope, const Table& table, KeyUse use, KeyPredicates& result)
-      : scope_(scope), table_(table), use_(use), result_(result) {}
+  Extractor(Scope& scope, const Table& table, KeyUse use, bool is_version_7, KeyPredicates& result)
+      : scope_(scope), table_(table), use_(use), is_version_7_(is_version_7), result_(result) {}
 
   void extract_conjuncts() {
     result_.is_implied.assign(result_.conjuncts.size(), true);
     for (; conjunct_ < result_.conjuncts.size(); ++conjunct_) {
       const Expression* condition = result_.conjuncts[conjunct_];
-      if (use_ == KeyUse::kRequiredReadings) {
+      if (use_ == KeyUse::kRequiredReadings && !is_version_7_) {
         condition = expose_equalities(scope_, condition);
       }
       multiply_alternatives(result_.alternatives, normalize_condition(*condition));
@@ -108,7 +108,8 @@ class Extractor {
   /// The value of the predicate is the array.
   Alternatives normalize_containment(const Expression& test) {
     const Expression* const array = test.operands[0];
-    const Expression& column = *strip_widening_cast(test.operands[1]);
+    const Expression& column =
+        is_version_7_ ? *test.operands[1] : *strip_widening_cast(test.operands[1]);
     if (use_ == KeyUse::kRuleIndex || column.operation != Operation::kColumn ||
         array->columns != 0 || !absl::c_linear_search(table_.primary_key, column.index)) {
       return approximate_as_true();
@@ -125,7 +126,7 @@ class Extractor {
   /// The subquery filters the rows that the other conditions select, and names readings among them.
   Alternatives normalize_subquery(const Expression& subquery) {
     Alternatives alternatives = approximate_as_true();
-    if (use_ != KeyUse::kRequiredReadings) {
+    if (use_ != KeyUse::kRequiredReadings || is_version_7_) {
       return alternatives;
     }
     KeyAlternative named;
@@ -238,6 +239,7 @@ class Extractor {
   Scope& scope_;
   const Table& table_;
   KeyUse use_;
+  bool is_version_7_;
   KeyPredicates& result_;
   std::size_t conjunct_ = 0;
   std::size_t predicate_count_ = 0;
@@ -256,10 +258,10 @@ void collect_conjuncts(const Expression* condition, ExpressionList& conjuncts) {
 }
 
 KeyPredicates extract_key_predicates(Scope& scope, const Table& table, const Expression* condition,
-                                     KeyUse use) {
+                                     KeyUse use, bool is_version_7) {
   KeyPredicates result{.alternatives = Alternatives(1)};
   collect_conjuncts(condition, result.conjuncts);
-  Extractor(scope, table, use, result).extract_conjuncts();
+  Extractor(scope, table, use, is_version_7, result).extract_conjuncts();
   return result;
 }
 

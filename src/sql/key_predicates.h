@@ -47,8 +47,9 @@ enum class KeyUse : std::uint8_t {
   kRequiredReadings,
 };
 
-/// A null `condition` is true.
+/// A null `condition` is true. With `is_version_7`, it finds only those that the compiler of
+/// cluster version 7 does.
 KeyPredicates extract_key_predicates(Scope& scope, const Table& table, const Expression* condition,
-                                     KeyUse use);
+                                     KeyUse use, bool is_version_7 = false);
 
 }  // namespace firmdb::sql

@@ -96,7 +96,9 @@ class ContinuedCluster : public BackupFixture {
   recovery::LossReport report;
 };
 
-std::vector<std::string> run_random_history(unsigned seed, Continuation continuation) {
+/// The first `unchanged_round_count` samples after the continuation repeat the last ones before it.
+std::vector<std::string> run_random_history(unsigned seed, Continuation continuation,
+                                            int unchanged_round_count = 0) {
   ContinuedCluster grid;
   grid.define_rule("plain", "NEW.line = 0 AND NEW.mw > 500", "act('plain')");
   grid.define_rule("single", "NEW.line = 1 AND NEW.mw > 500", "act('once'), repeat => 'once'");
@@ -126,6 +128,7 @@ std::vector<std::string> run_random_history(unsigned seed, Continuation continua
   publish_rounds();
   grid.continue_history(continuation);
   grid.commit_sql(1, "DELETE FROM blocked WHERE site = 1");
+  grid.publish_lines(values, unchanged_round_count);
   publish_rounds();
   return grid.list_actions();
 }
@@ -135,11 +138,13 @@ class RandomContinuationTest : public testing::TestWithParam<unsigned> {};
 TEST_P(RandomContinuationTest, RulesActAsAfterARestart) {
   const std::vector<std::string> expected = run_random_history(GetParam(), Continuation::kRestart);
   EXPECT_THAT(expected, Contains("timer:1"));
-  for (const Continuation continuation :
-       {Continuation::kRestore, Continuation::kReplica, Continuation::kBackup}) {
+  for (const Continuation continuation : {Continuation::kRestore, Continuation::kReplica}) {
     EXPECT_EQ(run_random_history(GetParam(), continuation), expected)
         << "continuation " << static_cast<int>(continuation);
   }
+  // A backup cannot prove that the lost site has not seen an edge after its last sample.
+  EXPECT_EQ(run_random_history(GetParam(), Continuation::kBackup, 2),
+            run_random_history(GetParam(), Continuation::kRestart, 2));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomContinuationTest, testing::Range(1U, 7U));
@@ -264,6 +269,42 @@ TEST_P(ContinuationTest, DelayedStepRunsOrIsCanceled) {
   }
 }
 
+TEST_P(ContinuationTest, SensorWithoutDataActsOnceAndFailsQueries) {
+  define(R"(
+    CREATE TABLE counter (site integer, id integer, kw bigint, sampled_at timestamptz,
+                          PRIMARY KEY (site, id))
+    WITH (site_column = site, time_column = sampled_at, valid_for = '10s', history = '10s');
+    CREATE RULE dead AS ON DELETE TO counter DO ALSO SELECT trigger_transaction(act('dead')))");
+  run_for(100ms);
+  const auto publish_count = [&](std::int64_t id, const Value& kw) {
+    clients[kSite]->run_request<PublishResult>(
+        &client::ClientCore::publish_readings, std::string("counter"),
+        std::vector<Row>{{std::int64_t{kSite}, id, kw, cluster.get_time()}});
+    run_for(150ms);
+  };
+  const Value missing = std::numeric_limits<double>::quiet_NaN();
+  publish_count(1, std::int64_t{100});
+  publish_count(1, missing);
+  publish_count(2, missing);
+  continue_history(GetParam());
+  publish_count(1, missing);
+  publish_count(1, missing);
+  EXPECT_THAT(list_actions(), ElementsAre("dead:1"));
+  const std::string query = "SELECT sum(kw) FROM counter WHERE site = 3";
+  EXPECT_THAT(query_rows(1, query + " AND id = 1 AND last_known(sampled_at)"),
+              ElementsAre(Row{std::int64_t{100}}));
+  publish_count(1, std::int64_t{100});
+  EXPECT_THAT(run_sql(1, query, {.timeout = 100ms}), is_aborted(Reason::kStaleReading));
+}
+
+TEST_P(ContinuationTest, DelayedRuleActsOnce) {
+  define_rule("delayed", "NEW.mw > 500", "act('step'), delay => '100ms'");
+  publish_lines({600}, 4);
+  continue_history(GetParam());
+  publish_lines({600}, 4);
+  EXPECT_THAT(list_actions(), ElementsAre("step:1"));
+}
+
 INSTANTIATE_TEST_SUITE_P(All, ContinuationTest,
                          testing::Values(Continuation::kRestart, Continuation::kRestore,
                                          Continuation::kReplica, Continuation::kBackup));
@@ -348,6 +389,51 @@ TEST_F(ContinuedCluster, EpisodeOfAnOutdatedSourceSuppressesNoAction) {
   publish_lines({600});
   EXPECT_THAT(list_actions(), ElementsAre("plain:2"));
   EXPECT_THAT(report.canceled_firings, testing::IsEmpty());
+}
+
+TEST_F(ContinuedCluster, OldBackupOfLocalSiteSuppressesNoActionAndRepeatsNoExpiry) {
+  define_rule("plain", "NEW.mw > 500", "act('plain'), site => 1");
+  define(
+      "CREATE RULE dead AS ON DELETE TO flow WHERE OLD.line = 1 DO ALSO "
+      "SELECT trigger_transaction(act('dead'), site => 1)");
+  run_for(100ms);
+  publish_lines({600, 100});
+  run_for(3s);
+  write_backup();
+  run_for(61s);
+  continue_history(Continuation::kBackup);
+  EXPECT_THAT(report.commits, testing::IsEmpty());
+  publish_lines({600});
+  run_for(65s);
+  EXPECT_THAT(list_actions(), ElementsAre("dead:1", "plain:2"));
+  EXPECT_THAT(
+      run_sql(1, "SELECT count(mw) FROM flow WHERE site = 3 AND line >= 1", {.timeout = 100ms}),
+      is_aborted(Reason::kStaleReading));
+}
+
+TEST_F(ContinuedCluster, RecoveryRepeatsNoEdgeAfterItsBackup) {
+  define_rule("rising", "NEW.mw > 500 AND OLD.mw < 500", "act('edge')");
+  publish_lines({100});
+  write_backup();
+  publish_lines({600}, 2);
+  continue_history(Continuation::kBackup);
+  publish_lines({600}, 2);
+  EXPECT_THAT(list_actions(), ElementsAre("edge:1"));
+  publish_lines({100});
+  publish_lines({600});
+  EXPECT_THAT(list_actions(), ElementsAre("edge:2"));
+}
+
+TEST_F(ContinuedCluster, StepAtASurvivorIsNotListedAsCanceled) {
+  define(R"(CREATE PROCEDURE schedule() LANGUAGE plpgsql AS $$ BEGIN
+    PERFORM trigger_transaction(act('step'), site => 1, delay => '6s'); END $$)");
+  define_rule("scheduling", "NEW.mw > 500", "schedule()");
+  publish_lines({600}, 2);
+  continue_history(Continuation::kReplica);
+  run_for(6s);
+  EXPECT_THAT(list_actions(), ElementsAre("step:1"));
+  EXPECT_THAT(report.canceled_firings, testing::IsEmpty());
+  EXPECT_THAT(format_report(report), testing::ContainsRegex("handed_over .* procedure=act site=1"));
 }
 
 }  // namespace

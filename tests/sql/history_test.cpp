@@ -45,6 +45,18 @@ TEST_F(HistoryDefinitionTest, RejectsInvalidOptionsAndNames) {
   }
 }
 
+TEST_F(HistoryDefinitionTest, JoinNeedsAStartInTheOrderOfVersion7) {
+  ASSERT_EQ(apply_script("CREATE TABLE angle (site int, bus int, at timestamptz, "
+                         "PRIMARY KEY (site, bus)) WITH (site_column = site, time_column = at, "
+                         "valid_for = '1s', history = '10s')"),
+            "");
+  const std::string query =
+      "PERFORM 1 FROM angle_history r, angle_history a WHERE r.bus = 0 AND r.at >= now() AND "
+      "a.site = r.site AND a.at = r.at AND a.bus = ANY (ARRAY[1.5]::float8[])";
+  EXPECT_THAT(define_query(query), HasSubstr("discarded samples"));
+  EXPECT_EQ(define_query(query + " AND a.at >= now()"), "");
+}
+
 TEST_F(HistoryDefinitionTest, RejectsQueriesThatCouldBeSilentlyWrong) {
   for (const auto& [query, message] : std::vector<std::pair<std::string, std::string>>{
            {"DELETE FROM flow_history", "only SELECT"},
