@@ -1,4 +1,4 @@
-"""docs/site-recovery.md, The report: a `canceled` transaction "does not run", so "call the procedure if it is still needed".
+"""docs/site-recovery.md, The report: a `canceled` transaction "does not run", so the operator calls it.
 
 Trigger:  a check at site 2 has scheduled a delayed step at site 0, which has logged it. Site 2 is lost, and recovered
           from its replica or, with the argument `backup`, from a backup.

@@ -1,4 +1,4 @@
-"""docs/site-recovery.md, What a site keeps: old episodes are dropped, "since an outdated episode would suppress a trip".
+"""docs/site-recovery.md, What a site keeps: old episodes are dropped, since they would suppress a trip.
 
 Trigger:  a line at site 2 is overloaded at the backup. Its rule trips the local breaker. The overload ends, and the
           site runs for 65 s with only local transactions. It is then lost and recovered from that backup, the operator

@@ -1,4 +1,4 @@
-"""docs/site-recovery.md, What a site keeps: a restore behaves like a restart. A sample with a NaN has no data (docs/rules.md).
+"""docs/site-recovery.md: a restore behaves like a restart. A sample with a NaN has no data (docs/rules.md).
 
 Trigger:  a meter reports 100 kW and then missing data, as a NaN in its integer column. The cluster is backed up and
           restored. A query sums two meters with `last_known`. Argument `edge`: the column is a float8, the next
@@ -20,7 +20,8 @@ CREATE TABLE meter (site int, id int, kw {}, volts float8, at timestamptz, PRIMA
     WITH (site_column = site, time_column = at, valid_for = '10s', history = '10s');
 CREATE TABLE alarm (site int, id int, PRIMARY KEY (site, id)) WITH (site_column = site);
 CREATE PROCEDURE raise_alarm(p_id int) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO alarm VALUES (0, p_id); END $$;
-CREATE RULE rise AS ON UPDATE TO meter WHERE NEW.kw - OLD.kw > 300 DO ALSO SELECT trigger_transaction(raise_alarm(NEW.id));
+CREATE RULE rise AS ON UPDATE TO meter WHERE NEW.kw - OLD.kw > 300
+    DO ALSO SELECT trigger_transaction(raise_alarm(NEW.id));
 """
 
 
