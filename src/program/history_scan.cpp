@@ -184,6 +184,8 @@ class SensorExpander {
         execution_.set_error(Reason::kStaleReading,
                              "sensor {} of {} has no data for the frame at {}",
                              format_sensor(sensor), table_.name, format_timestamp(frame));
+      } else if (execution_.context->is_probe && !has_failed) {
+        execution_.effects->readings.add_skipped_reading(frame);
       }
     }
   }
@@ -236,13 +238,21 @@ std::optional<HistoryRange> evaluate_history_range(Execution& execution, const S
   return range;
 }
 
+WallTime decode_last_data_time(const Table& table, ByteView row) {
+  const std::optional<Row> data = decode_last_data(table, row);
+  return data ? std::get<WallTime>((*data)[table.time_column]) : WallTime();
+}
+
 void append_sensor_rows(Execution& execution, const Table& table, const StoredRows& stored_rows,
                         RowList& rows) {
   const char* begin = stored_rows.bytes.data();
   for (auto stored = stored_rows.begin(); stored != StoredRows::end();) {
-    const RowView& sensor =
+    RowView& sensor =
         rows.emplace_back(RowView{decode_sample(execution, table, stored->row), stored->version,
                                   is_missing_sample(table, stored->row), stored->stored_expiry});
+    if (sensor.is_missing && execution.context->is_probe) [[unlikely]] {
+      sensor.last_data_time = decode_last_data_time(table, stored->row);
+    }
     const char* end = nullptr;
     do {
       end = stored_rows.bytes.end() - stored.get_remaining().size();

@@ -10,6 +10,9 @@ namespace firmdb::program {
 /// Its `first_time` is after its `last_time` if the conditions hold for no sample.
 std::optional<HistoryRange> evaluate_history_range(Execution& execution, const Scan& scan);
 
+/// Returns RowView::last_data_time for the missing sample `row`, or the epoch if it has no data.
+WallTime decode_last_data_time(const Table& table, ByteView row);
+
 /// Appends one row for each sensor of `stored_rows`. A cell after its columns has its StoredRows.
 void append_sensor_rows(Execution& execution, const Table& table, const StoredRows& stored_rows,
                         RowList& rows);

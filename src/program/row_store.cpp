@@ -135,11 +135,20 @@ std::optional<StoredRows> RowStore::fetch_rows(const Table& table, const ReadReq
 
 std::optional<StoredRows> RowStore::request_rows(const ReadRequest& request) {
   if (std::holds_alternative<UnexpiredSamples>(request.sample_filter) &&
-      (request.range.is_point() || execution_.context->is_probe)) {
-    // One read then serves the key with and without is_fresh(). A probe must see what it skips.
+      (request.range.is_point() || (execution_.context->is_probe && request.page_columns == 0))) {
     ReadRequest unfiltered = request;
     unfiltered.sample_filter = {};
-    return request_rows(unfiltered);
+    if (request.range.is_point()) {
+      // One read then serves the key with and without is_fresh().
+      return request_rows(unfiltered);
+    }
+    // A probe must see what it skips, but stale readings must not make it exceed a limit.
+    constexpr std::uint32_t kMaxUnfilteredRowCount = 2048;
+    unfiltered.row_limit = kMaxUnfilteredRowCount;
+    std::optional<StoredRows> rows = request_rows(unfiltered);
+    if (!rows || (rows->row_count < kMaxUnfilteredRowCount && rows->next_key.empty())) {
+      return rows;
+    }
   }
   if (!requests_.try_add_request(request)) [[unlikely]] {
     report_request_limit();
@@ -184,9 +193,7 @@ bool RowStore::append_rows(const Table& table, const std::optional<StoredRows>& 
     rows.push_back({decode_row(table, stored.row, columns), stored.version,
                     is_missing_sample(table, stored.row), stored.stored_expiry});
     if (rows.back().is_missing && execution_.context->is_probe) [[unlikely]] {
-      const std::optional<Row> data = decode_last_data(table, stored.row);
-      rows.back().last_data_time =
-          data ? std::get<WallTime>((*data)[table.time_column]) : WallTime();
+      rows.back().last_data_time = decode_last_data_time(table, stored.row);
     }
   }
   return true;

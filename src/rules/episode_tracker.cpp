@@ -195,7 +195,9 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   order_.on_episode_ended(key, rule);
   reporter_.on_episode_ended(key, rule);
   idle_keys_.on_episode_ended(key, rule);
-  if (!deferred_probes_.empty() || !aged_retries_.empty()) [[unlikely]] {
+  if (!deferred_probes_.empty() || !aged_retries_.empty() || !idle_start_times_.empty())
+      [[unlikely]] {
+    idle_start_times_.erase(EpisodeId(key, rule));
     deferred_probes_.erase(EpisodeId(key, rule));
     aged_retries_.erase(EpisodeId(key, rule));
   }
@@ -422,6 +424,9 @@ void EpisodeTracker::end_inactive_episodes(const RowEvent& event) {
     if (rule != nullptr && rule->event == program::RuleEvent::kExpiry &&
         (!rule->is_enabled || context_.state.arming.get_disarmed_rules().contains(rule->id))) {
       ended_rules.push_back(episode.rule);
+    } else if (std::ranges::count(matching_rules_, episode.rule, &Rule::id) == 0) {
+      // The episode stays open, but no data confirms its firings any more.
+      order_.on_condition_unmatched(event.key, episode.rule);
     }
   }
   for (const program::RuleId rule : ended_rules) {
@@ -642,14 +647,23 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind != FiringKind::kFirst;
+  const bool is_once = rule.repeat == RepeatPolicy::kOnce;
+  if (is_repeat && is_once && order_.is_preempted(event.key, rule.id)) {
+    // A repeat could undo the more critical firing. The record removes the episode's due mark.
+    view_.append_record({event.key, rule.id, event.time, get_episode_kind(rule)});
+    return;
+  }
   if (limiter_.try_skip_firing(rule, event.table, get_cells(rule), event.key,
                                FiringLimiter::Work::kFiring) ||
       limiter_.try_skip_keys(rule, get_cells(rule))) {
     return;
   }
-  SensorFiring root{.is_repeat = is_repeat,
-                    .replaces_first_firing = is_repeat && rule.repeat == RepeatPolicy::kOnce,
-                    .has_condition = rule.depends_on_sample};
+  SensorFiring root{
+      .is_repeat = is_repeat,
+      .replaces_first_firing = is_repeat && is_once,
+      .is_once = is_once,
+      .has_condition = rule.depends_on_sample,
+      .fires_on_change = rule.uses_previous_sample && rule.repeat == RepeatPolicy::kInterval};
   if (is_repeat) {
     const state::EpisodeProgress& progress = view_.find_episode(event.key, rule.id)->progress;
     root.is_due = rule.repeat != RepeatPolicy::kInterval || !progress.may_have_written();
@@ -918,8 +932,16 @@ void EpisodeTracker::apply_probe(const program::Catalog& catalog, ProbedSample s
     return;
   }
   const state::EpisodeProgress& progress = episode->progress;
-  const auto [action, failure] =
-      judge_probe(context_.node, *rule, *episode, is_running(sample.key, *episode), sample);
+  WallTime idle_since = sample.sampled_at;
+  if (sample.has_write && !idle_start_times_.empty()) {
+    idle_start_times_.erase(EpisodeId(sample.key, sample.rule));
+  } else if (!sample.has_write && sample.failures.empty()) {
+    idle_since =
+        idle_start_times_.try_emplace(EpisodeId(sample.key, sample.rule), idle_since).first->second;
+    idle_since = std::max(idle_since, episode->written_at.value_or(episode->started_at));
+  }
+  const auto [action, failure] = judge_probe(context_.node, *rule, *episode,
+                                             is_running(sample.key, *episode), sample, idle_since);
   // A hold-off renews the episode regardless, and keys that fix no set keep no sample from firing.
   if ((sample.has_write || failure) && rule->hold_off == Duration() && !rule->is_shadow &&
       (progress.is_fixed() || progress.root.unknown_count > 0)) {

@@ -14,6 +14,8 @@ constexpr int kSupersedePercent = 33;
 constexpr int kTimeoutPercent = 60;
 /// Bounds the delay of a trip by a replacement that hangs.
 constexpr Duration kMaxProtectionTime = std::chrono::seconds(1);
+/// After this many supersessions in succession, a rule's samples are taken to continue.
+constexpr int kMaxSupersededCount = 2;
 constexpr std::ptrdiff_t kMaxFamiliesPerSensor = 256;
 /// Bounds the time of a poll. The remaining sensors wait for the next one.
 constexpr std::size_t kMaxFamiliesPerPoll = 2048;
@@ -178,6 +180,7 @@ void FiringOrder::submit_firing(SensorFiring root, std::optional<Error> error) {
                       .link_time = firing.episode->started_at,
                       .event_time = root.event_time,
                       .is_shadow = firing.lineage.is_shadow(),
+                      .is_once = root.is_once,
                       .is_confirmed = root.has_condition && (!root.is_repeat || root.is_due),
                       .protected_until = root.replaces_superseded_firing
                                              ? context_.node.now.monotonic + kMaxProtectionTime
@@ -205,9 +208,14 @@ void FiringOrder::queue_root(Families& families, SensorFiring root, std::optiona
   context_.node.metrics.increment(site::Counter::kOrderWaits);
   mark_changed(root.firing.episode->key);
   family.waiter = std::make_unique<Waiter>(Waiter{std::move(root), context_.node.now.monotonic});
-  family.waiter->follows_own_rule = std::ranges::any_of(families, [&](const Family& other) {
-    return other.rule == family.rule && is_earlier(other);
-  });
+  for (Family& other : families) {
+    if (other.rule == family.rule && is_earlier(other)) {
+      family.waiter->follows_own_rule = true;
+      if (other.waiter) {
+        other.waiter->has_successor = true;
+      }
+    }
+  }
   set_timeouts(*family.waiter);
   if (error) {
     end_waiter(family, Status::kAborted, std::move(*error));
@@ -385,6 +393,9 @@ bool FiringOrder::has_waiter(ByteView key, program::RuleId rule) const {
 
 void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
   overdue_.end_episode(key, rule);
+  if (!preempted_episodes_.empty()) [[unlikely]] {
+    preempted_episodes_.erase(EpisodeId(key, rule));
+  }
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
   if (sensor == sensors_.end()) {
     return;
@@ -484,6 +495,10 @@ bool FiringOrder::is_compatible(const Family& family, const Family& later) {
     return false;
   }
   const bool is_equal = family.criticality == root.criticality;
+  if (family.is_once && !is_equal) {
+    // It would not fire again after a supersession, so it must not follow the more critical one.
+    return false;
+  }
   // A fence costs an unreachable one little, but a repeat that is no more critical raises none.
   return family.is_unreachable ? root.is_due && is_equal
                                : !root.is_repeat || root.is_due || !is_equal;
@@ -504,8 +519,12 @@ bool FiringOrder::is_protected(const Family& family, const Family& later) const 
   }
   // Invariant: no equally critical rule, not even its own, aborts every attempt of a rule.
   const MonotonicTime now = context_.node.now.monotonic;
+  // A rule's newest firing may be its last one, which determines the final state.
+  const bool is_replaceable =
+      later.waiter->has_successor ||
+      (family.superseded_count >= kMaxSupersededCount && !later.waiter->root.fires_on_change);
   if (!family.is_unreachable && criticality >= later.waiter->root.criticality &&
-      (family.rule == later.rule ? now < family.self_protected_until
+      (family.rule == later.rule ? now < family.self_protected_until && is_replaceable
                                  : now < family.protected_until && family.is_episode_open)) {
     return true;
   }
@@ -513,10 +532,18 @@ bool FiringOrder::is_protected(const Family& family, const Family& later) const 
   return !(demand && demand->supersedes(criticality));
 }
 
-void FiringOrder::supersede_families(std::span<Family> earlier, const Family& family) {
+void FiringOrder::supersede_families(std::span<Family> earlier, Family& family) {
   for (Family& other : earlier) {
     if (other.precedes(family) && !is_compatible(other, family) && !is_protected(other, family)) {
       impose_demand(other, make_supersession(other, family).value_or(state::Demand()));
+      if (other.rule == family.rule && other.started_at != MonotonicTime::max()) {
+        family.superseded_count = std::max(family.superseded_count, other.superseded_count + 1);
+      }
+      const SensorFiring& root = family.waiter->root;
+      if (other.is_once && other.is_episode_open && other.rule != family.rule &&
+          other.criticality < root.criticality && other.demand.is_superseded) {
+        preempted_episodes_.emplace(root.firing.episode->key, other.rule);
+      }
     }
   }
 }

@@ -25,10 +25,14 @@ struct SensorFiring {
   bool is_admitted = false;
   /// The repeat of a `once` rule. It supersedes that rule's ended episodes as a first firing does.
   bool replaces_first_firing = false;
+  /// Its rule has `repeat => 'once'`.
+  bool is_once = false;
   /// A repeat whose episode is not satisfied. If it would write, it is as new as a first firing.
   bool is_due = false;
   /// Its rule has a condition on the sample's values.
   bool has_condition = false;
+  /// Its rule compares with OLD and repeats at an interval, so equal samples do not replace it.
+  bool fires_on_change = false;
   /// Its rule's previous firing was superseded.
   bool replaces_superseded_firing = false;
 };
@@ -54,11 +58,16 @@ class FiringOrder {
                                                            program::RuleId rule) const;
   /// Whether a firing of `rule` for the sensor waits for an earlier one.
   [[nodiscard]] bool has_waiter(ByteView key, program::RuleId rule) const;
+  /// Whether a more critical rule has superseded a firing of the open episode of a `once` rule.
+  [[nodiscard]] bool is_preempted(ByteView key, program::RuleId rule) const {
+    return preempted_episodes_.contains(EpisodeId(key, rule));
+  }
   [[nodiscard]] bool has_unapplied_late_result() const {
     return handoffs_.has_unapplied_late_result();
   }
   void on_episode_ended(ByteView key, program::RuleId rule);
-  /// For a sample that continues the episode of `rule` without satisfying its condition.
+  /// For a sample or an expiry that continues the episode of `rule` without satisfying its
+  /// condition.
   void on_condition_unmatched(ByteView key, program::RuleId rule);
   /// For the firings that have an EpisodeLink to a sensor of this site.
   void on_firing_logged(const state::Firing& firing);
@@ -88,6 +97,8 @@ class FiringOrder {
     MonotonicTime probe_at;
     Effect effect = Effect::kNotProbed;
     bool follows_own_rule = false;
+    /// Its rule has fired for a later sample.
+    bool has_successor = false;
   };
 
   /// A firing and its descendants.
@@ -99,12 +110,16 @@ class FiringOrder {
     MonotonicTime started_at = MonotonicTime::max();
     bool is_episode_open = true;
     bool is_shadow = false;
+    bool is_once = false;
     /// Its episode needs it, and each later sample has satisfied its condition on the values.
     bool is_confirmed = false;
     /// Until then, no equally critical firing of another rule aborts it while it is reachable.
     MonotonicTime protected_until;
     /// The same for the firings of its own rule that are not more critical.
     MonotonicTime self_protected_until;
+    /// The number of consecutive started firings of its rule before it that the rule has
+    /// superseded.
+    int superseded_count = 0;
     /// The root's, which is not in the replicated state until its record is applied.
     Criticality root_criticality = 0;
     /// The highest of its children that need a retry, which waits for the other members.
@@ -145,7 +160,7 @@ class FiringOrder {
   void end_waiter(Family& family, Status status, Error error);
   void impose_demand(Family& family, const state::Demand& demand);
   /// Aborts as much of `earlier` as the waiter of `family` may.
-  void supersede_families(std::span<Family> earlier, const Family& family);
+  void supersede_families(std::span<Family> earlier, Family& family);
   /// Lets `family` start before the `earlier` ones end, with fences against the superseded ones.
   void mark_unordered(std::span<const Family> earlier, Family& family) const;
   void advance_waiter(std::span<Family> earlier, Family& family);
@@ -181,6 +196,7 @@ class FiringOrder {
   EpisodeProber prober_{coordinator_};
   absl::flat_hash_map<program::Key, Families> sensors_;
   OverdueFamilies overdue_;
+  absl::flat_hash_set<EpisodeId> preempted_episodes_;
   /// The sensors whose waiters poll() reconsiders.
   std::deque<program::Key> changed_sensors_;
   absl::flat_hash_set<program::Key> changed_keys_;

@@ -23,8 +23,8 @@ std::uint64_t hash_key(ByteView key) { return XXH3_64bits(key.data(), key.size()
 }  // namespace
 
 ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rule,
-                         const state::Episode& episode, bool is_running,
-                         const ProbedSample& sample) {
+                         const state::Episode& episode, bool is_running, const ProbedSample& sample,
+                         WallTime idle_since) {
   if (sample.has_write) {
     return {};
   }
@@ -55,7 +55,10 @@ ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rul
                : ProbeVerdict();
   }
   // A waiting step fixes the set of keys too.
-  if (episode.progress.is_fixed() && lacks_input(node, sample, written_at)) {
+  // Inputs that fail in turn keep an episode open no longer than a single one.
+  if (episode.progress.is_fixed() && lacks_input(node, sample, written_at) &&
+      sample.sampled_at - std::max(idle_since, node.steps.get_stable_since()) <=
+          kMaxEpisodeSilence) {
     return make_failure(Reason::kStaleReading);
   }
   if (is_running && (!sample.failures.empty() || sample.sampled_at <= episode.last_fired_at)) {

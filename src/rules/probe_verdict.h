@@ -27,9 +27,10 @@ struct ProbeVerdict {
 };
 
 /// `is_running`: a firing of `episode` or a descendant has neither an outcome nor an unknown one.
+/// `idle_since`: the first sample from which on no probe of `episode` would have written.
 ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rule,
-                         const state::Episode& episode, bool is_running,
-                         const ProbedSample& sample);
+                         const state::Episode& episode, bool is_running, const ProbedSample& sample,
+                         WallTime idle_since);
 
 /// Remembers which keys of an episode found nothing to do at their previous run. The check triggers
 /// those at a normal load too, so an unknown result of one is unlikely to be a write.

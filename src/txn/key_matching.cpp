@@ -24,7 +24,13 @@ Bytes make_group_name(ByteView encoded) {
                                                : Bytes();
 }
 
-/// Returns `keys` with NULL for each argument that is equal in all of them.
+/// Whether `value` can name what a call acts on, as an integer or a text can.
+bool can_identify_target(const Value& value) {
+  return !std::holds_alternative<WallTime>(value) && !std::holds_alternative<Duration>(value) &&
+         !std::holds_alternative<double>(value);
+}
+
+/// Returns `keys` with NULL for each argument that is equal in all of them and names no target.
 std::vector<Bytes> remove_shared_arguments(const std::vector<ByteView>& keys) {
   std::vector<Row> rows;
   rows.reserve(keys.size());
@@ -36,7 +42,7 @@ std::vector<Bytes> remove_shared_arguments(const std::vector<ByteView>& keys) {
     const auto is_equal = [&](const Row& row) {
       return column < row.size() && row[column] == first[column];
     };
-    if (std::ranges::all_of(rows, is_equal)) {
+    if (!can_identify_target(first[column]) && std::ranges::all_of(rows, is_equal)) {
       std::ranges::for_each(rows, [&](Row& row) { row[column] = Null(); });
     }
   }

@@ -107,6 +107,78 @@ TEST_P(SkippedReadingTest, KeepsTheEpisodeOpenForAtMostAMinute) {
   EXPECT_EQ(count_sheds(0), 2);
 }
 
+TEST_F(LastingOverloadTest, AlternatingSensorsKeepTheEpisodeOpenForAtMostAMinute) {
+  define_check(R"(
+    SELECT sum(mw) INTO total_mw FROM flow WHERE site = 0 AND is_fresh(sampled_at);
+    IF total_mw > 1000 THEN CALL shed(0, 0, 1); END IF;)");
+  define_rule("overload", "WHERE NEW.line = 0", "check_line(0)");
+  for (int second = 0; second < 68; ++second) {
+    submit_flow(0, 1 + (second % 2), 5);
+    publish_samples(second < 3 || second == 67 ? kOverloadMw : kNormalMw, 1s, 250ms);
+  }
+  EXPECT_EQ(count_sheds(0), 2);
+}
+
+TEST_F(LastingOverloadTest, StaleSensorsBeyondTheReadLimitFailNoProbe) {
+  define_check(R"(
+    SELECT sum(mw) INTO total_mw FROM flow WHERE site = 0 AND is_fresh(sampled_at);
+    IF total_mw > 1000 THEN CALL shed(0, 0, 1); END IF;)");
+  define_rule("overload", "WHERE NEW.line = 0", "check_line(0)");
+  std::vector<Row> rows;
+  for (int line = 1; line <= 25'000; ++line) {
+    rows.push_back({0, line, 0.0, cluster.get_time()});
+    if (line % 1000 == 0) {
+      clients[0]->run_request<PublishResult>(&client::ClientCore::publish_readings, "flow",
+                                             std::exchange(rows, {}));
+    }
+  }
+  run_for(1s);
+  for (const double mw : {kOverloadMw, kNormalMw, kOverloadMw}) {
+    publish_samples(mw, 300ms);
+  }
+  EXPECT_EQ(count_sheds(0), 2);
+}
+
+/// The check sums the frame of its sample.
+class SkippedFrameTest : public LastingOverloadTest {
+ public:
+  SkippedFrameTest() {
+    define("ALTER TABLE flow SET (history = '5s')");
+    define_procedure("check_frame()", R"(
+      SELECT sum(mw) INTO total_mw FROM flow_history
+      WHERE site = 0 AND sampled_at = event_time() AND is_fresh(sampled_at);
+      IF total_mw > 1000 THEN CALL shed(0, 0, 1); END IF;)");
+    define_rule("overload", "WHERE NEW.line = 0", "check_frame()");
+  }
+
+  /// Each frame has `values` for the first lines.
+  void publish_frames(const std::vector<double>& values, int frame_count) {
+    for (int frame = 0; frame < frame_count; ++frame) {
+      std::vector<Row> rows;
+      for (const double mw : values) {
+        rows.push_back({0, std::ssize(rows), mw, cluster.get_time()});
+      }
+      clients[0]->run_request<PublishResult>(&client::ClientCore::publish_readings, "flow", rows);
+      run_for(40ms);
+    }
+  }
+};
+
+TEST_F(SkippedFrameTest, LostFrameEndsNoEpisode) {
+  publish_frames({600, 600}, 5);
+  publish_frames({600}, 1);
+  publish_frames({600, 600}, 5);
+  EXPECT_EQ(count_sheds(0), 1);
+}
+
+TEST_F(SkippedFrameTest, SensorThatFailedBeforeTheWriteKeepsNoEpisodeOpen) {
+  publish_frames({100, 100}, 2);
+  for (const double mw : {kNormalMw, kOverloadMw, kNormalMw, kOverloadMw}) {
+    publish_frames({mw, std::nan("")}, 20);
+  }
+  EXPECT_EQ(count_sheds(0), 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(Scans, SkippedReadingTest, testing::Values("line IN (0, 1)", "line < 2"));
 
 class SkippedSiteTest : public LastingOverloadTest {
@@ -307,16 +379,29 @@ TEST_F(LastingOverloadTest, UnknownKeyThatFirstRanAtTheOverloadRemovesTheConting
   EXPECT_THAT((std::array{count_sheds(0), count_sheds(1)}), ElementsAre(0, 1));
 }
 
-TEST_F(LastingOverloadTest, ArgumentThatAllCallsShareIsNoPartOfTheirKeys) {
+TEST_F(LastingOverloadTest, TimeThatAllCallsShareIsNoPartOfTheirKeys) {
+  define_procedure("trip_at(p_line integer, p_time timestamptz)", "CALL trip(p_line, 5);");
   define_procedure(
-      "open_line(p_mw bigint)",
-      "FOR line IN 1..2 LOOP PERFORM trigger_transaction(trip(line, p_mw)); END LOOP;");
-  define_rule("overload", kOverloaded, "open_line(NEW.mw::bigint - 1000)");
+      "open_line(p_time timestamptz)",
+      "FOR line IN 1..2 LOOP PERFORM trigger_transaction(trip_at(line, p_time)); END LOOP;");
+  define_rule("overload", kOverloaded, "open_line(NEW.sampled_at)");
   set_interlock(2);
   publish_excesses({10, 20});
+  EXPECT_THAT(list_trips(), ElementsAre("1:5"));
   clear_interlocks();
   publish_excesses({30, 40});
-  EXPECT_THAT(list_trips(), ElementsAre("1:10", "2:30"));
+  EXPECT_THAT(list_trips(), ElementsAre("1:5", "2:5"));
+}
+
+TEST_F(LastingOverloadTest, RetryDoesNotChangeATargetThatAllCallsShare) {
+  define_procedure("trip_end(p_end integer, p_line integer)", "CALL trip(p_line + p_end, 5);");
+  define_procedure(
+      "open_line(p_line integer)",
+      "FOR side IN 1..2 LOOP PERFORM trigger_transaction(trip_end(side, p_line)); END LOOP;");
+  define_rule("overload", kOverloaded, "open_line(NEW.mw::integer - 1000)");
+  set_interlock(12);
+  publish_excesses({10, 20, 30});
+  EXPECT_THAT(list_trips(), ElementsAre("11:5"));
 }
 
 TEST_F(LastingOverloadTest, CallsThatSwapTheirArgumentsRepeatNoWrite) {

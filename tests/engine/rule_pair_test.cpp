@@ -183,18 +183,44 @@ TEST_F(BreakerTest, HangingCheckDelaysAnEquallyCriticalTripByAtMostASecond) {
   EXPECT_EQ(get_load(3, 0), 0);
 }
 
+TEST_F(BreakerTest, ReclosureDoesNotFollowTheTripOfAnExpiry) {
+  define_waiting_reclosure();
+  define_rule("reclose", "WHERE NEW.mw < 900", "await_voltage()");
+  define(R"(CREATE RULE sensor_lost AS ON DELETE TO flow DO ALSO
+            SELECT trigger_transaction(open_breaker(), deadline => '300ms');)");
+  publish_series({500, std::nan("")}, 400ms);
+  ASSERT_EQ(get_load(3, 0), 0);
+  publish_voltage(400);
+  run_for(200ms);
+  EXPECT_EQ(get_load(3, 0), 0);
+}
+
+TEST_F(BreakerTest, OnceReclosureDoesNotFollowAMoreCriticalTrip) {
+  define_waiting_reclosure();
+  define_rule("reclose", "WHERE NEW.mw > 100",
+              "await_voltage(), repeat => 'once', criticality => 2");
+  define_rule("trip", kHigh, "open_breaker(), deadline => '300ms', criticality => 15");
+  publish_series({500, 1200, 1200, 1200, 1200}, 100ms);
+  ASSERT_EQ(get_load(3, 0), 0);
+  publish_voltage(400);
+  publish_series({1200, 500}, 100ms);
+  fail_over(0);
+  publish_series({500, 500, 500}, 100ms);
+  EXPECT_EQ(get_load(3, 0), 0);
+}
+
 /// Its action needs about 60% of its deadline.
 class SlowActionTest : public BreakerTest {
  public:
   SlowActionTest() {
-    define_procedure("reduce_load()", R"(
+    define_procedure("reduce_load()", fmt::format("{} CALL shed(1, 0, load / 16);", kSlowReads));
+  }
+
+  static constexpr std::string_view kSlowReads = R"(
       load := 0;
       FOR step IN 1..16 LOOP
         SELECT count(*) + load + 1 INTO load FROM feeder WHERE site = 1 AND id = 10 + load;
-      END LOOP;
-      CALL shed(1, 0, load / 16);)");
-  }
-
+      END LOOP;)";
   static constexpr std::string_view kAction = "reduce_load(), deadline => '320ms'";
 };
 
@@ -211,6 +237,39 @@ TEST_F(SlowActionTest, ChatteringSignalDoesNotStarveIt) {
   }
   EXPECT_LT(get_load(1, 0), kInitialLoad);
 }
+
+TEST_F(SlowActionTest, SlowSamplesOfItsOwnRuleDoNotStarveIt) {
+  define_rule("trip", kHigh, fmt::format("{}, repeat => '1us'", kAction));
+  publish_series(std::vector<double>(12, 1200), 140ms);
+  EXPECT_LT(get_load(1, 0), kInitialLoad);
+}
+
+/// The parameters are the condition of a rule that copies each change, and the number of changes
+/// that follow a bounce.
+class LastChangeTest : public SlowActionTest,
+                       public testing::WithParamInterface<std::pair<const char*, int>> {};
+
+TEST_P(LastChangeTest, IsStored) {
+  const auto& [condition, change_count] = GetParam();
+  define_procedure(
+      "copy_slowly(p_mw float8)",
+      fmt::format("{} UPDATE feeder SET load_kw = p_mw::bigint WHERE site = 1 AND id = 0;",
+                  kSlowReads));
+  define_rule("copy", condition, "copy_slowly(NEW.mw), repeat => '1us', deadline => '380ms'");
+  publish_series({0}, 1s);
+  publish_series({1}, 10ms);
+  for (int change = 0; change <= change_count; ++change) {
+    publish_series({2.0 + change}, 145ms);
+  }
+  run_for(1s);
+  EXPECT_EQ(get_load(1, 0), 2 + change_count);
+}
+
+constexpr const char* kChanged = "WHERE NEW.mw <> OLD.mw";
+INSTANTIATE_TEST_SUITE_P(Bursts, LastChangeTest,
+                         testing::Values(std::pair("", 1), std::pair(kChanged, 1),
+                                         std::pair(kChanged, 2), std::pair(kChanged, 3),
+                                         std::pair(kChanged, 6)));
 
 /// The parameter is the time between samples, in milliseconds.
 class AgedSampleTest : public SlowActionTest, public testing::WithParamInterface<int> {};
