@@ -6,4 +6,4 @@
 - **Fix:** The episode also ends once no probe would have written for 60 s. The script passes with the argument 70. With its default of 6 s it still shows the miss, which is reported.
 - **Rejected:** Ignoring a reading that an earlier idle probe has included sheds twice if two sensors of a lasting overload fail and return a few milliseconds apart.
 - **Tests:** `engine.LastingOverloadTest.AlternatingSensorsKeepTheEpisodeOpenForAtMostAMinute`; script `rules_intermittent_sensors_keep_episode_open`.
-- **Cost:** One map entry for each episode that an idle probe has not ended. A failover starts the 60 s again.
+- **Cost:** One map entry for each probed episode. A failover starts the 60 s again.

@@ -185,7 +185,9 @@ class SensorExpander {
                              "sensor {} of {} has no data for the frame at {}",
                              format_sensor(sensor), table_.name, format_timestamp(frame));
       } else if (execution_.context->is_probe && !has_failed) {
-        execution_.effects->readings.add_skipped_reading(frame);
+        // The sensor is usable now, even if the frame precedes the probe's sample.
+        execution_.effects->readings.add_skipped_reading(
+            std::max(frame, execution_.context->started_at));
       }
     }
   }

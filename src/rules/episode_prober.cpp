@@ -29,7 +29,9 @@ void EpisodeProber::start_member(const Member& member, const state::Firing& firi
           sample.has_write = sample.has_write || finished->has_written;
           sample.skipped_until = std::max(sample.skipped_until, finished->skipped_until);
           ended.extension += finished->extension;
-          if (!finished->has_written) {
+          if (finished->has_written) {
+            sample.write_criticality = std::max(sample.write_criticality, info.criticality);
+          } else {
             ended.children = std::move(finished->children);
           }
         } else if (key) {

@@ -29,6 +29,8 @@ struct ProbedSample {
   std::vector<ProbeFailure> failures;
   /// The latest txn::ProbeResult::skipped_until of its members.
   WallTime skipped_until;
+  /// The highest of the members that would write.
+  Criticality write_criticality = 0;
 };
 
 class EpisodeProber {

@@ -195,9 +195,9 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   order_.on_episode_ended(key, rule);
   reporter_.on_episode_ended(key, rule);
   idle_keys_.on_episode_ended(key, rule);
-  if (!deferred_probes_.empty() || !aged_retries_.empty() || !idle_start_times_.empty())
+  if (!deferred_probes_.empty() || !aged_retries_.empty() || !probe_histories_.empty())
       [[unlikely]] {
-    idle_start_times_.erase(EpisodeId(key, rule));
+    probe_histories_.erase(EpisodeId(key, rule));
     deferred_probes_.erase(EpisodeId(key, rule));
     aged_retries_.erase(EpisodeId(key, rule));
   }
@@ -667,7 +667,9 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   if (is_repeat) {
     const state::EpisodeProgress& progress = view_.find_episode(event.key, rule.id)->progress;
     root.is_due = rule.repeat != RepeatPolicy::kInterval || !progress.may_have_written();
-    root.replaces_superseded_firing = root.is_due && was_superseded(rule, progress);
+    // An interval rule has several open firings, whose protections would overlap without end.
+    root.replaces_superseded_firing =
+        rule.repeat != RepeatPolicy::kInterval && was_superseded(rule, progress);
   }
   const site::LogWriter::AtomicGroup group(context_.log);
   view_.append_record(
@@ -932,16 +934,10 @@ void EpisodeTracker::apply_probe(const program::Catalog& catalog, ProbedSample s
     return;
   }
   const state::EpisodeProgress& progress = episode->progress;
-  WallTime idle_since = sample.sampled_at;
-  if (sample.has_write && !idle_start_times_.empty()) {
-    idle_start_times_.erase(EpisodeId(sample.key, sample.rule));
-  } else if (!sample.has_write && sample.failures.empty()) {
-    idle_since =
-        idle_start_times_.try_emplace(EpisodeId(sample.key, sample.rule), idle_since).first->second;
-    idle_since = std::max(idle_since, episode->written_at.value_or(episode->started_at));
-  }
+  ProbeHistory& history = probe_histories_[EpisodeId(sample.key, sample.rule)];
+  history.add_probe(sample);
   const auto [action, failure] = judge_probe(context_.node, *rule, *episode,
-                                             is_running(sample.key, *episode), sample, idle_since);
+                                             is_running(sample.key, *episode), sample, history);
   // A hold-off renews the episode regardless, and keys that fix no set keep no sample from firing.
   if ((sample.has_write || failure) && rule->hold_off == Duration() && !rule->is_shadow &&
       (progress.is_fixed() || progress.root.unknown_count > 0)) {

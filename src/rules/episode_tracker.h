@@ -161,8 +161,7 @@ class EpisodeTracker {
   IdleKeys idle_keys_;
   /// See ProbeAction::kDefer. Their episodes do not fire meanwhile.
   absl::flat_hash_map<EpisodeId, ProbedSample> deferred_probes_;
-  /// For each episode that idle probes have not ended: the first of those samples.
-  absl::flat_hash_map<EpisodeId, WallTime> idle_start_times_;
+  absl::flat_hash_map<EpisodeId, ProbeHistory> probe_histories_;
   /// For each episode: the latest sample that has fired late, after a missed deadline.
   absl::flat_hash_map<EpisodeId, WallTime> aged_retries_;
   /// The row of the present event.

@@ -483,9 +483,15 @@ std::optional<state::Demand> FiringOrder::make_supersession(const Family& family
   const bool may_write =
       waiter.effect == Effect::kWrite || waiter.root.replaces_first_firing ||
       (waiter.root.is_due && waiter.effect != Effect::kNone && family.is_unreachable);
-  return make_root_demand(waiter.root, family.is_episode_open,
-                          !is_other_rule && family.started_at <= waiter.queued_at,
-                          is_other_rule && may_write);
+  std::optional<state::Demand> demand = make_root_demand(
+      waiter.root, family.is_episode_open, !is_other_rule && family.started_at <= waiter.queued_at,
+      is_other_rule && may_write);
+  if (demand && is_other_rule && !family.is_episode_open) {
+    // A check can be less critical than the child that it would trigger.
+    demand->max_superseded_criticality =
+        std::max(demand->max_superseded_criticality, waiter.write_criticality);
+  }
+  return demand;
 }
 
 bool FiringOrder::is_compatible(const Family& family, const Family& later) {
@@ -509,7 +515,7 @@ bool FiringOrder::depends_on_effect(const Family& family, const Family& later) {
   return family.precedes(later) && family.rule != later.rule &&
          !family.demand.supersedes(family.criticality) && !is_compatible(family, later) &&
          (family.criticality == criticality ||
-          (family.criticality < criticality && family.is_episode_open));
+          (family.criticality < criticality) == family.is_episode_open);
 }
 
 bool FiringOrder::is_protected(const Family& family, const Family& later) const {
@@ -574,6 +580,7 @@ void FiringOrder::apply_probe(const ProbedSample& sample) {
     Effect& effect = family.waiter->effect;
     effect = sample.failures.empty() ? Effect::kNone : Effect::kUnknown;
     effect = sample.has_write || needs_contingency ? Effect::kWrite : effect;
+    family.waiter->write_criticality = sample.write_criticality;
     mark_changed(sample.key);
   }
 }

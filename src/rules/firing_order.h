@@ -96,6 +96,8 @@ class FiringOrder {
     MonotonicTime timeout_at;
     MonotonicTime probe_at;
     Effect effect = Effect::kNotProbed;
+    /// As in ProbedSample.
+    Criticality write_criticality = 0;
     bool follows_own_rule = false;
     /// Its rule has fired for a later sample.
     bool has_successor = false;

@@ -9,7 +9,7 @@ namespace {
 
 using state::KeyState;
 
-/// Whether the probe has skipped a reading or a site that the write at `written_at` may have used.
+/// Whether the probe has skipped a reading or a site that was usable after `written_at`.
 /// Like a silent sensor, such an input keeps an episode open for at most kMaxEpisodeSilence.
 bool lacks_input(const site::NodeContext& node, const ProbedSample& sample, WallTime written_at) {
   const WallTime skipped_until = node.steps.to_steady_time(sample.skipped_until);
@@ -22,9 +22,20 @@ std::uint64_t hash_key(ByteView key) { return XXH3_64bits(key.data(), key.size()
 
 }  // namespace
 
+void ProbeHistory::add_probe(const ProbedSample& sample) {
+  if (sample.sampled_at <= last_write_at) {
+    return;
+  }
+  if (sample.has_write) {
+    *this = {.last_write_at = sample.sampled_at};
+  } else if (sample.failures.empty()) {
+    idle_since = std::min(idle_since, sample.sampled_at);
+  }
+}
+
 ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rule,
                          const state::Episode& episode, bool is_running, const ProbedSample& sample,
-                         WallTime idle_since) {
+                         const ProbeHistory& history) {
   if (sample.has_write) {
     return {};
   }
@@ -54,11 +65,16 @@ ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rul
                ? make_failure(Reason::kSuperseded)
                : ProbeVerdict();
   }
-  // A waiting step fixes the set of keys too.
+  // An input does not matter if the overload was still visible after its loss.
+  const WallTime overloaded_at = history.last_write_at < sample.sampled_at
+                                     ? std::max(written_at, history.last_write_at)
+                                     : written_at;
   // Inputs that fail in turn keep an episode open no longer than a single one.
-  if (episode.progress.is_fixed() && lacks_input(node, sample, written_at) &&
-      sample.sampled_at - std::max(idle_since, node.steps.get_stable_since()) <=
-          kMaxEpisodeSilence) {
+  const WallTime idle_since = std::max(
+      {std::min(history.idle_since, sample.sampled_at), written_at, node.steps.get_stable_since()});
+  // A waiting step fixes the set of keys too.
+  if (episode.progress.is_fixed() && lacks_input(node, sample, overloaded_at) &&
+      sample.sampled_at - idle_since <= kMaxEpisodeSilence) {
     return make_failure(Reason::kStaleReading);
   }
   if (is_running && (!sample.failures.empty() || sample.sampled_at <= episode.last_fired_at)) {

@@ -26,11 +26,20 @@ struct ProbeVerdict {
   std::optional<ProbeFailure> failure;
 };
 
+/// The sample times of an episode's probes, as far as this leader has seen them.
+struct ProbeHistory {
+  /// The latest one that would have written.
+  WallTime last_write_at;
+  /// The first one after that which would not, and has not failed.
+  WallTime idle_since = WallTime::max();
+
+  void add_probe(const ProbedSample& sample);
+};
+
 /// `is_running`: a firing of `episode` or a descendant has neither an outcome nor an unknown one.
-/// `idle_since`: the first sample from which on no probe of `episode` would have written.
 ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rule,
                          const state::Episode& episode, bool is_running, const ProbedSample& sample,
-                         WallTime idle_since);
+                         const ProbeHistory& history);
 
 /// Remembers which keys of an episode found nothing to do at their previous run. The check triggers
 /// those at a normal load too, so an unknown result of one is unlikely to be a write.

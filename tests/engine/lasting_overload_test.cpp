@@ -27,6 +27,15 @@ class LastingOverloadTest : public RetryFixture {
     define_rule("overload", "", fmt::format("check_line(NEW.mw::bigint){}", options));
   }
 
+  /// A rule on line 0, whose check sums the fresh lines that satisfy `condition`.
+  void define_sum_check(std::string_view condition) {
+    define_procedure("check_sum()", fmt::format(R"(
+      SELECT sum(mw) INTO total_mw FROM flow WHERE site = 0 AND {} AND is_fresh(sampled_at);
+      IF total_mw > 1000 THEN CALL shed(0, 0, 1); END IF;)",
+                                                condition));
+    define_rule("overload", "WHERE NEW.line = 0", "check_sum()");
+  }
+
   /// Publishes line 1 before each sample of line 0.
   void publish_pairs(double first_mw, double second_mw, Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
@@ -67,13 +76,7 @@ TEST_F(LastingOverloadTest, DescendantsOfPredictedChildrenCountUnderTheirOwnKeys
 class SkippedReadingTest : public LastingOverloadTest,
                            public testing::WithParamInterface<const char*> {
  public:
-  SkippedReadingTest() {
-    define_procedure("check_sum()", fmt::format(R"(
-      SELECT sum(mw) INTO total_mw FROM flow WHERE site = 0 AND {} AND is_fresh(sampled_at);
-      IF total_mw > 1000 THEN CALL shed(0, 0, 1); END IF;)",
-                                                GetParam()));
-    define_rule("overload", "WHERE NEW.line = 0", "check_sum()");
-  }
+  SkippedReadingTest() { define_sum_check(GetParam()); }
 };
 
 TEST_P(SkippedReadingTest, EndsNoEpisodeWhoseWriteMayHaveUsedIt) {
@@ -108,10 +111,7 @@ TEST_P(SkippedReadingTest, KeepsTheEpisodeOpenForAtMostAMinute) {
 }
 
 TEST_F(LastingOverloadTest, AlternatingSensorsKeepTheEpisodeOpenForAtMostAMinute) {
-  define_check(R"(
-    SELECT sum(mw) INTO total_mw FROM flow WHERE site = 0 AND is_fresh(sampled_at);
-    IF total_mw > 1000 THEN CALL shed(0, 0, 1); END IF;)");
-  define_rule("overload", "WHERE NEW.line = 0", "check_line(0)");
+  define_sum_check("true");
   for (int second = 0; second < 68; ++second) {
     submit_flow(0, 1 + (second % 2), 5);
     publish_samples(second < 3 || second == 67 ? kOverloadMw : kNormalMw, 1s, 250ms);
@@ -120,10 +120,7 @@ TEST_F(LastingOverloadTest, AlternatingSensorsKeepTheEpisodeOpenForAtMostAMinute
 }
 
 TEST_F(LastingOverloadTest, StaleSensorsBeyondTheReadLimitFailNoProbe) {
-  define_check(R"(
-    SELECT sum(mw) INTO total_mw FROM flow WHERE site = 0 AND is_fresh(sampled_at);
-    IF total_mw > 1000 THEN CALL shed(0, 0, 1); END IF;)");
-  define_rule("overload", "WHERE NEW.line = 0", "check_line(0)");
+  define_sum_check("true");
   std::vector<Row> rows;
   for (int line = 1; line <= 25'000; ++line) {
     rows.push_back({0, line, 0.0, cluster.get_time()});
@@ -155,6 +152,7 @@ class SkippedFrameTest : public LastingOverloadTest {
   void publish_frames(const std::vector<double>& values, int frame_count) {
     for (int frame = 0; frame < frame_count; ++frame) {
       std::vector<Row> rows;
+      rows.reserve(values.size());
       for (const double mw : values) {
         rows.push_back({0, std::ssize(rows), mw, cluster.get_time()});
       }
@@ -206,6 +204,17 @@ TEST_F(SkippedSiteTest, DoesNotMatterIfTheWriteHasSkippedItToo) {
     publish_samples(kOverloadMw, 200ms);
   }
   EXPECT_EQ(count_sheds(0), 3);
+}
+
+TEST_F(SkippedSiteTest, DoesNotMatterAfterAFailoverIfTheOverloadIsVisibleWithoutIt) {
+  faults.isolate_sites({2}, Direction::kBoth, 10s);
+  publish_samples(kNormalMw, 500ms);
+  publish_samples(kOverloadMw, 200ms);
+  fail_over(0);
+  publish_samples(kOverloadMw, 1s);
+  publish_samples(kNormalMw, 500ms);
+  publish_samples(kOverloadMw, 200ms);
+  EXPECT_EQ(count_sheds(0), 2);
 }
 
 TEST_F(LastingOverloadTest, OverloadThatAnInvalidArgumentHidesIsReported) {

@@ -154,6 +154,21 @@ INSTANTIATE_TEST_SUITE_P(Trips, UnreachableReclosureTest,
                                                               "contingency => open_breaker()"}),
                                           testing::Values("", ", deadline => '100ms'")));
 
+TEST_F(BreakerTest, UnreachableReclosureDoesNotFollowTheCriticalChildOfAMinorCheck) {
+  define_waiting_reclosure();
+  define_procedure("check_minor(p_mw float8)", R"(IF p_mw > 1000 THEN
+    PERFORM trigger_transaction(open_breaker(), criticality => 15); END IF;)");
+  define_rule("reclose", "WHERE NEW.mw < 900", "await_voltage(), site => 2");
+  define_rule("trip", "", "check_minor(NEW.mw), deadline => '300ms', criticality => 4");
+  publish_series({950, 500}, 50ms);
+  faults.isolate_sites({2}, Direction::kBoth, 1s);
+  publish_series(std::vector<double>(12, 1200), 100ms);
+  ASSERT_EQ(get_load(3, 0), 0);
+  publish_voltage(400);
+  run_for(2s);
+  EXPECT_EQ(get_load(3, 0), 0);
+}
+
 TEST_F(BreakerTest, FiringLimitRefusesTheRuleWithTheMostWaiters) {
   define_rule("other", "", "copy_flow(NEW.mw), repeat => '1us'");
   define_rule("trip", kHigh, "open_breaker(), deadline => '300ms'");
@@ -182,6 +197,20 @@ TEST_F(BreakerTest, HangingCheckDelaysAnEquallyCriticalTripByAtMostASecond) {
   publish_series(std::vector<double>(25, 1200), 50ms);
   EXPECT_EQ(get_load(3, 0), 0);
 }
+
+/// The parameter is the number of samples before the overload.
+class HangingIntervalTest : public BreakerTest, public testing::WithParamInterface<int> {};
+
+TEST_P(HangingIntervalTest, RefusesNoEquallyCriticalTrip) {
+  define_waiting_reclosure();
+  define_rule("other", "", "await_voltage(), repeat => '300ms', deadline => '1s'");
+  define_rule("trip", kHigh, "open_breaker(), deadline => '300ms'");
+  publish_series(std::vector<double>(GetParam(), 500), 20ms);
+  publish_series(std::vector<double>(15, 1200), 20ms);
+  EXPECT_EQ(get_load(3, 0), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, HangingIntervalTest, testing::Range(100, 170, 10));
 
 TEST_F(BreakerTest, ReclosureDoesNotFollowTheTripOfAnExpiry) {
   define_waiting_reclosure();
