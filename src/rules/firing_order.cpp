@@ -645,6 +645,14 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
   }
   const MonotonicTime now = context_.node.now.monotonic;
   const bool can_wait = has_predecessor([&](const Family& other) { return !other.is_unreachable; });
+  if (family.waiter->effect == Effect::kNone && (!can_wait || now >= family.waiter->supersede_at)) {
+    // It may be idle only because an earlier firing of its rule has not written yet.
+    for (Family& other : earlier) {
+      if (other.rule == family.rule) {
+        supersede_families({&other, 1}, family);
+      }
+    }
+  }
   if (!advance_probe(earlier, family, can_wait) ||
       (can_wait && now < family.waiter->supersede_at)) {
     return;

@@ -198,6 +198,20 @@ TEST_F(BreakerTest, HangingCheckDelaysAnEquallyCriticalTripByAtMostASecond) {
   EXPECT_EQ(get_load(3, 0), 0);
 }
 
+TEST_F(BreakerTest, IdleRepeatSupersedesItsOwnRuleBeforeItEnds) {
+  define_waiting_reclosure();
+  define_procedure("await_other()", "SELECT mw INTO far_mw FROM far_flow WHERE site = 2;");
+  define_procedure("copy_state(p_mw float8)", "IF p_mw > 1000 THEN CALL await_voltage(); END IF;");
+  define_rule("changed", "WHERE NEW.mw <> OLD.mw",
+              "copy_state(NEW.mw), repeat => '1us', deadline => '1s'");
+  define_rule("other", kHigh, "await_other(), deadline => '1s'");
+  publish_series({500, 1200, 500}, 20ms);
+  run_for(750ms);
+  publish_voltage(400);
+  run_for(300ms);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad);
+}
+
 /// The parameter is the number of samples before the overload.
 class HangingIntervalTest : public BreakerTest, public testing::WithParamInterface<int> {};
 
