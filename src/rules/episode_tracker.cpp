@@ -195,7 +195,9 @@ void EpisodeTracker::end_episode(ByteView key, program::RuleId rule) {
   order_.on_episode_ended(key, rule);
   reporter_.on_episode_ended(key, rule);
   idle_keys_.on_episode_ended(key, rule);
-  if (!deferred_probes_.empty() || !aged_retries_.empty()) [[unlikely]] {
+  if (!deferred_probes_.empty() || !aged_retries_.empty() || !probe_histories_.empty())
+      [[unlikely]] {
+    probe_histories_.erase(EpisodeId(key, rule));
     deferred_probes_.erase(EpisodeId(key, rule));
     aged_retries_.erase(EpisodeId(key, rule));
   }
@@ -422,6 +424,9 @@ void EpisodeTracker::end_inactive_episodes(const RowEvent& event) {
     if (rule != nullptr && rule->event == program::RuleEvent::kExpiry &&
         (!rule->is_enabled || context_.state.arming.get_disarmed_rules().contains(rule->id))) {
       ended_rules.push_back(episode.rule);
+    } else if (std::ranges::count(matching_rules_, episode.rule, &Rule::id) == 0) {
+      // The episode stays open, but no data confirms its firings any more.
+      order_.on_condition_unmatched(event.key, episode.rule);
     }
   }
   for (const program::RuleId rule : ended_rules) {
@@ -642,18 +647,29 @@ std::optional<Error> EpisodeTracker::attach_hold_off(const Rule& rule, const Row
 
 void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKind kind) {
   const bool is_repeat = kind != FiringKind::kFirst;
+  const bool is_once = rule.repeat == RepeatPolicy::kOnce;
+  if (is_repeat && is_once && order_.is_preempted(event.key, rule.id)) {
+    // A repeat could undo the more critical firing. The record removes the episode's due mark.
+    view_.append_record({event.key, rule.id, event.time, get_episode_kind(rule)});
+    return;
+  }
   if (limiter_.try_skip_firing(rule, event.table, get_cells(rule), event.key,
                                FiringLimiter::Work::kFiring) ||
       limiter_.try_skip_keys(rule, get_cells(rule))) {
     return;
   }
-  SensorFiring root{.is_repeat = is_repeat,
-                    .replaces_first_firing = is_repeat && rule.repeat == RepeatPolicy::kOnce,
-                    .has_condition = rule.depends_on_sample};
+  SensorFiring root{
+      .is_repeat = is_repeat,
+      .replaces_first_firing = is_repeat && is_once,
+      .is_once = is_once,
+      .has_condition = rule.depends_on_sample,
+      .fires_on_change = rule.uses_previous_sample && rule.repeat == RepeatPolicy::kInterval};
   if (is_repeat) {
     const state::EpisodeProgress& progress = view_.find_episode(event.key, rule.id)->progress;
     root.is_due = rule.repeat != RepeatPolicy::kInterval || !progress.may_have_written();
-    root.replaces_superseded_firing = root.is_due && was_superseded(rule, progress);
+    // An interval rule has several open firings, whose protections would overlap without end.
+    root.replaces_superseded_firing =
+        rule.repeat != RepeatPolicy::kInterval && was_superseded(rule, progress);
   }
   const site::LogWriter::AtomicGroup group(context_.log);
   view_.append_record(
@@ -918,8 +934,10 @@ void EpisodeTracker::apply_probe(const program::Catalog& catalog, ProbedSample s
     return;
   }
   const state::EpisodeProgress& progress = episode->progress;
-  const auto [action, failure] =
-      judge_probe(context_.node, *rule, *episode, is_running(sample.key, *episode), sample);
+  ProbeHistory& history = probe_histories_[EpisodeId(sample.key, sample.rule)];
+  history.add_probe(sample);
+  const auto [action, failure] = judge_probe(context_.node, *rule, *episode,
+                                             is_running(sample.key, *episode), sample, history);
   // A hold-off renews the episode regardless, and keys that fix no set keep no sample from firing.
   if ((sample.has_write || failure) && rule->hold_off == Duration() && !rule->is_shadow &&
       (progress.is_fixed() || progress.root.unknown_count > 0)) {

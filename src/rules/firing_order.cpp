@@ -14,6 +14,8 @@ constexpr int kSupersedePercent = 33;
 constexpr int kTimeoutPercent = 60;
 /// Bounds the delay of a trip by a replacement that hangs.
 constexpr Duration kMaxProtectionTime = std::chrono::seconds(1);
+/// After this many supersessions in succession, a rule's samples are taken to continue.
+constexpr int kMaxSupersededCount = 2;
 constexpr std::ptrdiff_t kMaxFamiliesPerSensor = 256;
 /// Bounds the time of a poll. The remaining sensors wait for the next one.
 constexpr std::size_t kMaxFamiliesPerPoll = 2048;
@@ -178,6 +180,7 @@ void FiringOrder::submit_firing(SensorFiring root, std::optional<Error> error) {
                       .link_time = firing.episode->started_at,
                       .event_time = root.event_time,
                       .is_shadow = firing.lineage.is_shadow(),
+                      .is_once = root.is_once,
                       .is_confirmed = root.has_condition && (!root.is_repeat || root.is_due),
                       .protected_until = root.replaces_superseded_firing
                                              ? context_.node.now.monotonic + kMaxProtectionTime
@@ -205,9 +208,14 @@ void FiringOrder::queue_root(Families& families, SensorFiring root, std::optiona
   context_.node.metrics.increment(site::Counter::kOrderWaits);
   mark_changed(root.firing.episode->key);
   family.waiter = std::make_unique<Waiter>(Waiter{std::move(root), context_.node.now.monotonic});
-  family.waiter->follows_own_rule = std::ranges::any_of(families, [&](const Family& other) {
-    return other.rule == family.rule && is_earlier(other);
-  });
+  for (Family& other : families) {
+    if (other.rule == family.rule && is_earlier(other)) {
+      family.waiter->follows_own_rule = true;
+      if (other.waiter) {
+        other.waiter->has_successor = true;
+      }
+    }
+  }
   set_timeouts(*family.waiter);
   if (error) {
     end_waiter(family, Status::kAborted, std::move(*error));
@@ -385,6 +393,9 @@ bool FiringOrder::has_waiter(ByteView key, program::RuleId rule) const {
 
 void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
   overdue_.end_episode(key, rule);
+  if (!preempted_episodes_.empty()) [[unlikely]] {
+    preempted_episodes_.erase(EpisodeId(key, rule));
+  }
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
   if (sensor == sensors_.end()) {
     return;
@@ -472,9 +483,15 @@ std::optional<state::Demand> FiringOrder::make_supersession(const Family& family
   const bool may_write =
       waiter.effect == Effect::kWrite || waiter.root.replaces_first_firing ||
       (waiter.root.is_due && waiter.effect != Effect::kNone && family.is_unreachable);
-  return make_root_demand(waiter.root, family.is_episode_open,
-                          !is_other_rule && family.started_at <= waiter.queued_at,
-                          is_other_rule && may_write);
+  std::optional<state::Demand> demand = make_root_demand(
+      waiter.root, family.is_episode_open, !is_other_rule && family.started_at <= waiter.queued_at,
+      is_other_rule && may_write);
+  if (demand && is_other_rule && !family.is_episode_open) {
+    // A check can be less critical than the child that it would trigger.
+    demand->max_superseded_criticality =
+        std::max(demand->max_superseded_criticality, waiter.write_criticality);
+  }
+  return demand;
 }
 
 bool FiringOrder::is_compatible(const Family& family, const Family& later) {
@@ -484,6 +501,10 @@ bool FiringOrder::is_compatible(const Family& family, const Family& later) {
     return false;
   }
   const bool is_equal = family.criticality == root.criticality;
+  if (family.is_once && !is_equal) {
+    // It would not fire again after a supersession, so it must not follow the more critical one.
+    return false;
+  }
   // A fence costs an unreachable one little, but a repeat that is no more critical raises none.
   return family.is_unreachable ? root.is_due && is_equal
                                : !root.is_repeat || root.is_due || !is_equal;
@@ -494,7 +515,7 @@ bool FiringOrder::depends_on_effect(const Family& family, const Family& later) {
   return family.precedes(later) && family.rule != later.rule &&
          !family.demand.supersedes(family.criticality) && !is_compatible(family, later) &&
          (family.criticality == criticality ||
-          (family.criticality < criticality && family.is_episode_open));
+          (family.criticality < criticality) == family.is_episode_open);
 }
 
 bool FiringOrder::is_protected(const Family& family, const Family& later) const {
@@ -504,8 +525,12 @@ bool FiringOrder::is_protected(const Family& family, const Family& later) const 
   }
   // Invariant: no equally critical rule, not even its own, aborts every attempt of a rule.
   const MonotonicTime now = context_.node.now.monotonic;
+  // A rule's newest firing may be its last one, which determines the final state.
+  const bool is_replaceable =
+      later.waiter->has_successor ||
+      (family.superseded_count >= kMaxSupersededCount && !later.waiter->root.fires_on_change);
   if (!family.is_unreachable && criticality >= later.waiter->root.criticality &&
-      (family.rule == later.rule ? now < family.self_protected_until
+      (family.rule == later.rule ? now < family.self_protected_until && is_replaceable
                                  : now < family.protected_until && family.is_episode_open)) {
     return true;
   }
@@ -513,10 +538,18 @@ bool FiringOrder::is_protected(const Family& family, const Family& later) const 
   return !(demand && demand->supersedes(criticality));
 }
 
-void FiringOrder::supersede_families(std::span<Family> earlier, const Family& family) {
+void FiringOrder::supersede_families(std::span<Family> earlier, Family& family) {
   for (Family& other : earlier) {
     if (other.precedes(family) && !is_compatible(other, family) && !is_protected(other, family)) {
       impose_demand(other, make_supersession(other, family).value_or(state::Demand()));
+      if (other.rule == family.rule && other.started_at != MonotonicTime::max()) {
+        family.superseded_count = std::max(family.superseded_count, other.superseded_count + 1);
+      }
+      const SensorFiring& root = family.waiter->root;
+      if (other.is_once && other.is_episode_open && other.rule != family.rule &&
+          other.criticality < root.criticality && other.demand.is_superseded) {
+        preempted_episodes_.emplace(root.firing.episode->key, other.rule);
+      }
     }
   }
 }
@@ -547,6 +580,7 @@ void FiringOrder::apply_probe(const ProbedSample& sample) {
     Effect& effect = family.waiter->effect;
     effect = sample.failures.empty() ? Effect::kNone : Effect::kUnknown;
     effect = sample.has_write || needs_contingency ? Effect::kWrite : effect;
+    family.waiter->write_criticality = sample.write_criticality;
     mark_changed(sample.key);
   }
 }
@@ -611,6 +645,14 @@ void FiringOrder::advance_waiter(std::span<Family> earlier, Family& family) {
   }
   const MonotonicTime now = context_.node.now.monotonic;
   const bool can_wait = has_predecessor([&](const Family& other) { return !other.is_unreachable; });
+  if (family.waiter->effect == Effect::kNone && (!can_wait || now >= family.waiter->supersede_at)) {
+    // It may be idle only because an earlier firing of its rule has not written yet.
+    for (Family& other : earlier) {
+      if (other.rule == family.rule) {
+        supersede_families({&other, 1}, family);
+      }
+    }
+  }
   if (!advance_probe(earlier, family, can_wait) ||
       (can_wait && now < family.waiter->supersede_at)) {
     return;
