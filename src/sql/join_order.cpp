@@ -33,6 +33,14 @@ bool omits_required_key(const JoinCandidate& candidate, TableSet joined) {
   });
 }
 
+/// A range without a start fails its statement, so it outweighs the omitted keys of all tables.
+std::size_t weigh_omissions(const JoinCandidate& candidate, TableSet joined) {
+  if (!is_subset(candidate.range_start_tables, joined)) {
+    return kMaxJoinedTables + 1;
+  }
+  return omits_required_key(candidate, joined) ? 1 : 0;
+}
+
 Access estimate_access(const JoinCandidate& candidate, TableSet joined) {
   if (candidate.table->kind == program::TableKind::kDerived) {
     return {kRowsPerKeyPrefix, false};
@@ -65,31 +73,31 @@ double estimate_factor(const JoinCandidate& candidate, TableSet joined) {
          (is_unnamed_reading ? kUnnamedReadingPenalty : 1);
 }
 
-/// The number of tables that omit a required key, and then the estimated cost.
-using OrderCost = std::pair<int, double>;
+/// The sum of weigh_omissions(), and then the estimated cost.
+using OrderCost = std::pair<std::size_t, double>;
 
 /// Completes `order`, which has its first table, greedily.
 OrderCost extend_order(const std::vector<JoinCandidate>& candidates,
                        std::vector<std::size_t>& order) {
-  int omission_count = omits_required_key(candidates[order.front()], {}) ? 1 : 0;
+  std::size_t omission_weight = weigh_omissions(candidates[order.front()], {});
   double step_cost = estimate_factor(candidates[order.front()], {});
   double total_cost = step_cost;
   for (TableSet joined; order.size() < candidates.size(); total_cost += step_cost) {
     joined.set(order.back());
-    std::vector<std::tuple<bool, double, std::size_t>> choices;
+    std::vector<std::tuple<std::size_t, double, std::size_t>> choices;
     for (std::size_t index = 0; index < candidates.size(); ++index) {
       const JoinCandidate& candidate = candidates[index];
       if (!joined[index] && is_subset(candidate.prerequisites.value_or(0), joined)) {
-        choices.emplace_back(omits_required_key(candidate, joined),
-                             estimate_factor(candidate, joined), index);
+        choices.emplace_back(weigh_omissions(candidate, joined), estimate_factor(candidate, joined),
+                             index);
       }
     }
-    const auto [omits_key, factor, index] = std::ranges::min(choices);
-    omission_count += omits_key ? 1 : 0;
+    const auto [weight, factor, index] = std::ranges::min(choices);
+    omission_weight += weight;
     step_cost *= factor;
     order.push_back(index);
   }
-  return {omission_count, total_cost};
+  return {omission_weight, total_cost};
 }
 
 }  // namespace

@@ -29,6 +29,8 @@ struct JoinCandidate {
   std::optional<TableSet> prerequisites;
   /// The ways in which the conditions give the full key of a reading that must not be missing.
   std::vector<FixedColumns> required_keys;
+  /// For a history relation without a start of its own: the tables that give its range one.
+  TableSet range_start_tables;
 };
 
 /// Returns the indexes of `candidates` in the order of execution. A table with `required_keys`

@@ -38,6 +38,22 @@ class EqualityExposer {
     return expression->operation == kConstant && expression->constant.is_boolean(value);
   }
 
+  /// False if the row chooses among conditions, as in `CASE line WHEN 7 THEN mw > 900 ELSE ...
+  /// END`. Such a test selects no row, and a branch's key may fail although no row takes the
+  /// branch.
+  static bool can_name_keys(const ExpressionList& case_operands) {
+    bool has_row_test = false;
+    bool has_computed_result = false;
+    for (std::size_t index = 0; index < case_operands.size(); ++index) {
+      if (index % 2 == 0 && index + 1 < case_operands.size()) {
+        has_row_test = has_row_test || case_operands[index]->columns != 0;
+      } else {
+        has_computed_result = has_computed_result || case_operands[index]->operation != kConstant;
+      }
+    }
+    return !has_row_test || !has_computed_result;
+  }
+
   const Expression* make_condition(Operation operation, ExpressionList operands) {
     return make_operation(scope_, operation, Type::kBoolean, std::move(operands));
   }
@@ -52,7 +68,7 @@ class EqualityExposer {
       case kOr:
         return can_grow_ ? try_rewrite_junction(condition, expected) : nullptr;
       case kCase:
-        return can_grow_ && operands.size() <= kMaxRewrittenCaseOperands
+        return can_grow_ && operands.size() <= kMaxRewrittenCaseOperands && can_name_keys(operands)
                    ? rewrite_case(operands, expected)
                    : nullptr;
       case kCoalesce:
@@ -109,9 +125,11 @@ class EqualityExposer {
         conjuncts.push_back(operands[index]);
         path.push_back(make_condition(kIsDistinct, {operands[index], true_value}));
       }
-      conjuncts.push_back(
-          rewrite_condition(operands[std::min(index + 1, operands.size() - 1)], expected));
-      branches.push_back(make_conjunction(scope_, std::move(conjuncts)));
+      const Expression* const result = operands[std::min(index + 1, operands.size() - 1)];
+      if (result->operation != kConstant || is_constant(result, expected)) {
+        conjuncts.push_back(rewrite_condition(result, expected));
+        branches.push_back(make_conjunction(scope_, std::move(conjuncts)));
+      }
     }
     return make_filter(scope_, std::move(branches));
   }

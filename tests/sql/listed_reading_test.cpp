@@ -93,6 +93,17 @@ TEST_F(ListedReadingTest, ExcludedKeyOfAListNeedNotExist) {
   EXPECT_THAT(sum_flows("(site, line) IN (SELECT 99, 1)"), HasSubstr("site 99 does not exist"));
 }
 
+TEST_F(ListedReadingTest, CaseThatChoosesAConditionForEachRowNamesNoKey) {
+  for (const char* condition :
+       {"CASE line WHEN 20 THEN mw > 900 ELSE mw = 600 END",
+        "mw = 600 AND CASE line WHEN 20 THEN false ELSE true END",
+        "CASE WHEN line IN (SELECT 20) THEN mw > 900 ELSE mw = 600 END",
+        "CASE WHEN mw > 5000 THEN line = (SELECT line FROM corridor) ELSE mw = 600 END"}) {
+    EXPECT_EQ(sum_flows(fmt::format("site = 0 AND {}", condition)), "600") << condition;
+  }
+  EXPECT_EQ(sum_flows("site = 0 AND CASE line WHEN 20 THEN true ELSE false END"), kMissing);
+}
+
 TEST_F(ListedReadingTest, KeyOfABranchThatIsNotTakenIsNotEvaluated) {
   for (const char* condition : {"CASE WHEN $1 <> 0 THEN line = 100 / $1 ELSE line = 10 END",
                                 "line = 10 OR coalesce($1 <> 0 AND line = 100 / $1, false)",

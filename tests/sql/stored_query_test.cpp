@@ -34,5 +34,18 @@ TEST(StoredQueryTest, QueryOfAnEarlierReleaseStillCompiles) {
   }
 }
 
+TEST(StoredQueryTest, StartOfARangeOutranksTheKeysOfAList) {
+  for (const char* tables :
+       {"flow_history other, flow_history a", "flow_history a, flow_history other"}) {
+    TestDatabase database(kTables);
+    EXPECT_EQ(database.run_query(fmt::format(
+                  "SELECT count(*) FROM {} WHERE a.at >= now() AND a.line IN (SELECT n FROM mark) "
+                  "AND other.site = a.site AND other.at = a.at",
+                  tables)),
+              "0")
+        << tables;
+  }
+}
+
 }  // namespace
 }  // namespace firmdb::sql
