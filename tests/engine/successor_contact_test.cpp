@@ -39,7 +39,11 @@ class DistantDonorTest : public SiteRecoveryTest, public testing::WithParamInter
 };
 
 TEST_P(DistantDonorTest, RecoveryOutlastsTheDonorsFailover) {
-  destroy_site(5);
+  // Site 5 has no neighbor that could relay its requests.
+  const std::set<SiteId> lost_sites{2, 4, 5};
+  for (const SiteId site : lost_sites) {
+    destroy_site(site);
+  }
   // The restart ends all contacts, and only the leader of site 0 then has one with site 5.
   faults.kill_nodes(cluster.list_replicas(0), 100ms);
   run_for(2s);
@@ -54,7 +58,7 @@ TEST_P(DistantDonorTest, RecoveryOutlastsTheDonorsFailover) {
       run_for(500ms);
     }
   };
-  recovery::recover_sites(environment, make_recovery_options(cluster, {5}), *kNoSource());
+  recovery::recover_sites(environment, make_recovery_options(cluster, lost_sites), *kNoSource());
   run_for(500ms);
   EXPECT_THAT(run_sql(5, "INSERT INTO feeder VALUES (5, 9, 1)"), is_committed());
 }
