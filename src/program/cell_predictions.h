@@ -15,21 +15,28 @@ class CellPredictions {
   /// `value` is nullopt for NULL or a missing row. `column` may be kExistenceColumn.
   void record_cell(SiteId site, ByteView key, ColumnIndex column,
                    std::optional<std::int64_t> value) {
-    const std::size_t id = absl::HashOf(site, key, column);
+    if (value && has_missing_rows_) {
+      values_.erase(absl::HashOf(site, key, kExistenceColumn));
+    }
     if (column == kExistenceColumn && value) {
-      values_.erase(id);
       return;
     }
+    has_missing_rows_ = has_missing_rows_ || column == kExistenceColumn;
+    const std::size_t id = absl::HashOf(site, key, column);
     if (values_.size() == kMaxCellCount && !values_.contains(id)) {
       values_.clear();
     }
     values_[id] = value;
   }
 
-  /// Returns nullptr if the cell has no entry.
+  /// Returns nullptr if the cell has no entry. Every cell of a missing row is NULL.
   [[nodiscard]] const std::optional<std::int64_t>* find_cell(SiteId site, ByteView key,
                                                              ColumnIndex column) const {
-    const auto entry = values_.find(absl::HashOf(site, key, column));
+    auto entry =
+        has_missing_rows_ ? values_.find(absl::HashOf(site, key, kExistenceColumn)) : values_.end();
+    if (entry == values_.end()) {
+      entry = values_.find(absl::HashOf(site, key, column));
+    }
     return entry != values_.end() ? &entry->second : nullptr;
   }
 
@@ -41,6 +48,8 @@ class CellPredictions {
   static constexpr std::size_t kMaxCellCount = 57'000;
 
   absl::flat_hash_map<std::size_t, std::optional<std::int64_t>> values_;
+  /// False saves a second lookup for each cell.
+  bool has_missing_rows_ = false;
 };
 
 /// Evaluates one guard over predicted cells. A guard on a cell without an entry may hold.

@@ -51,6 +51,8 @@ struct Execution {
   /// Set only while a write template is compiled.
   TemplateRecorder* recorder = nullptr;
 
+  /// The code of the whole transaction. Null if it is not known.
+  const Code* root_code = nullptr;
   /// The variables of the running procedure.
   Datum* variables = nullptr;
   std::optional<Error> error;

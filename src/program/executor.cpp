@@ -107,6 +107,7 @@ ExecutionResult run_program(const Program& program, const Row& arguments,
       context.trace->begin_run(effects);
     }
     execution.can_defer_selects = program.can_write;
+    execution.root_code = program.code.get();
     check_privileges(execution, *program.code);
     const bool has_hold_off = context.firing_options != nullptr && program.can_write;
     const bool is_hold_off_free = has_hold_off && check_hold_off(execution);

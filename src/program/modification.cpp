@@ -4,6 +4,7 @@
 #include "program/key.h"
 #include "program/paged_scan.h"
 #include "program/rule_index.h"
+#include "program/table_uses.h"
 #include "program/template_recorder.h"
 #include "program/triggers.h"
 #include "program/write_limits.h"
@@ -213,6 +214,15 @@ class Modification {
     }
   }
 
+  /// Any further use of a row would have to read the whole of it, in another round trip.
+  bool is_only_use() {
+    if (!is_only_use_) {
+      is_only_use_ = execution_.root_code != nullptr &&
+                     is_only_table_use(*execution_.context->catalog, *execution_.root_code, query_);
+    }
+    return *is_only_use_;
+  }
+
   /// Keeps the update of one row out of the way of the range updates of other columns.
   void narrow_key_read(ReadRequest& request) {
     if (query_.kind != QueryKind::kUpdate || !request.range.is_point() ||
@@ -220,7 +230,7 @@ class Modification {
       return;
     }
     // Only the whole row shows whether an earlier intent on it overflows.
-    if (RowHandle& row = get_handle(request); !row.is_read && !row.write_index) {
+    if (RowHandle& row = get_handle(request); !row.is_read && !row.write_index && is_only_use()) {
       row.is_for_update |= !request.is_optional;
       request.sample_filter = make_column_filter(table_, get_used_columns());
       checked_columns_ = query_.updated_columns;
@@ -334,6 +344,7 @@ class Modification {
   const Table& table_;
   QueryResult& result_;
   /// If the rows lack columns, only the constraints on these are checked. The site checks the size.
+  std::optional<bool> is_only_use_;
   ColumnMask checked_columns_ = kAllColumns;
   /// Reused by update_row() for each row.
   Datum* new_cells_ = nullptr;

@@ -355,6 +355,8 @@ Datum decide_value(Execution& execution, Datum value) {
     if (Speculation speculation(execution);
         !predicted.is_null() && speculation.assume_equality(value, predicted, true, false) &&
         speculation.try_commit()) {
+      // The value can name a row or a site.
+      execution.effects->has_predicted_branch = true;
       return predicted;
     }
   }

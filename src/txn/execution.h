@@ -163,6 +163,10 @@ class Execution {
   /// Whether the attempt's requests to `shards` must neither preempt nor wait, if they are guesses.
   [[nodiscard]] bool can_yield(const Transaction& transaction,
                                const state::ShardList& shards) const;
+  /// The time that must be left until the deadline if the attempt, whose next round goes to
+  /// `shards`, is to confirm its predictions and start again.
+  [[nodiscard]] Duration estimate_confirmation_time(const Transaction& transaction,
+                                                    const state::ShardList& shards) const;
   /// An attempt with a predicted branch starts a round of requests to `awaited_shards`.
   void watch_predicted_round(const Transaction& transaction,
                              const state::ShardList& awaited_shards);

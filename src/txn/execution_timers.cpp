@@ -161,9 +161,41 @@ Duration Execution::estimate_max_round_time(const state::ShardList& awaited_shar
          context_.node.policy.batch_interval + kRoundMargin;
 }
 
-// In the top class, a second attempt that would be late is worse than the less critical work that a
-// wrong guess aborts.
+Duration Execution::estimate_confirmation_time(const Transaction& transaction,
+                                               const state::ShardList& shards) const {
+  // The rejected round, the rows of the conditions, the votes, the validation, and a margin.
+  constexpr int kRoundCount = 5;
+  Duration round_trip = find_max_round_trip(context_, shards);
+  Duration lead = transaction.attempt.header.deadline - transaction.control_point;
+  const Run* const run = transaction.attempt.run.get();
+  const MonotonicTime now = context_.node.now.monotonic;
+  Duration read_time = run != nullptr ? now - run->started_at.value_or(now) : Duration();
+  if (run != nullptr && transaction.stage == Stage::kReading) {
+    read_time += round_trip;
+    for (const program::GuardedError& entry : run->effects.guards) {
+      for (const program::GuardTerm& term : entry.guard.terms) {
+        round_trip =
+            std::max(round_trip, find_max_round_trip(context_, {get_first_shard(term.site)}));
+      }
+    }
+    if (round_trip > Duration()) {
+      // The control point does not allow for the witnesses yet.
+      lead +=
+          3 * std::max(round_trip, find_max_round_trip(context_, context_.router.get_witnesses()));
+    }
+  }
+  // Both the confirming run and the next attempt repeat the reads.
+  return (kRoundCount * (round_trip + context_.log.get_latency())) + (2 * read_time) + lead;
+}
+
+// A second attempt that would be late is worse than the less critical work that a wrong guess
+// aborts. A guessed child below the top class always yields.
 bool Execution::can_yield(const Transaction& transaction, const state::ShardList& shards) const {
+  if (!transaction.is_guessed_child() &&
+      get_time() + estimate_confirmation_time(transaction, shards) >
+          transaction.attempt.header.deadline) {
+    return false;
+  }
   return !(context_.node.policy.is_top(transaction.attempt.header.criticality) &&
            transaction.has_short_deadline(
                find_max_round_trip(context_, shards) + context_.log.get_latency(),

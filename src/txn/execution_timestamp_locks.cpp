@@ -57,8 +57,12 @@ bool Execution::check_lock_plan(Transaction& transaction) {
     // Without the time for the locks and the votes, a validation at home can still succeed.
     const bool takes_locks =
         plan->needs_locks() && get_time() + (4 * delay) <= transaction.control_point;
-    speculator_.record_lock_need(transaction, takes_locks);
-    if (takes_locks && speculator_.try_rerun_exactly(transaction)) {
+    const Duration confirmation_time =
+        takes_locks ? estimate_confirmation_time(transaction, list_participants(writes_))
+                    : Duration();
+    speculator_.record_lock_need(transaction, confirmation_time);
+    if (takes_locks && get_time() + confirmation_time <= transaction.attempt.header.deadline &&
+        speculator_.try_rerun_exactly(transaction)) {
       return false;
     }
     if (!plan->needs_locks() && writes_.bytes.size() > kMaxPlannedWriteBytes) {

@@ -13,10 +13,14 @@ constexpr std::uint8_t kMaxMispredictions = 6;
 
 void Speculator::enable_speculation(const Transaction& transaction,
                                     program::ExecutionContext& execution) {
+  const auto reads_before_locking = [&] {
+    const Duration time = confirmation_times_[transaction.program->id % confirmation_times_.size()];
+    return time > Duration() &&
+           transaction.timeline.started_at + time <= transaction.attempt.header.deadline;
+  };
   execution.use_speculation =
       transaction.speculation != SpeculationMode::kConfirming && execution.use_intents &&
-      transaction.misprediction_count < kMaxMispredictions &&
-      !is_locking_program_[transaction.program->id % is_locking_program_.size()] &&
+      transaction.misprediction_count < kMaxMispredictions && !reads_before_locking() &&
       !(transaction.client && transaction.client->is_read_only);
   execution.predictions = &predictions_;
 }
@@ -65,11 +69,11 @@ bool Speculator::try_resume_speculation(Transaction& transaction) {
   return true;
 }
 
-void Speculator::record_lock_need(const Transaction& transaction, bool needs_timestamp_locks) {
+void Speculator::record_lock_need(const Transaction& transaction, Duration confirmation_time) {
   // A statement has no id.
   if (const std::size_t id = transaction.program->id;
-      id != 0 && (transaction.attempt.has_predicted_branch || !needs_timestamp_locks)) {
-    is_locking_program_[id % is_locking_program_.size()] = needs_timestamp_locks;
+      id != 0 && (transaction.attempt.has_predicted_branch || confirmation_time == Duration())) {
+    confirmation_times_[id % confirmation_times_.size()] = confirmation_time;
   }
 }
 

@@ -2,7 +2,7 @@
 // values from which they predict: journal/speculative-guards.md.
 #pragma once
 
-#include <bitset>
+#include <array>
 
 #include "program/cell_predictions.h"
 #include "txn/transaction.h"
@@ -28,8 +28,10 @@ class Speculator {
   /// Restarts an attempt that writes and has only confirmed the predictions. Returns false, without
   /// any effect, for any other.
   bool try_resume_speculation(Transaction& transaction);
-  /// The first attempt of such a program only finds the rows to lock, which it must not guess.
-  void record_lock_need(const Transaction& transaction, bool needs_timestamp_locks);
+  /// The first attempt of a program with timestamp locks only finds the rows to lock, which it
+  /// guesses only if less than `confirmation_time` is left. That is 0 if it needs no timestamp
+  /// locks.
+  void record_lock_need(const Transaction& transaction, Duration confirmation_time);
 
  private:
   void restart_in_mode(Transaction& transaction, SpeculationMode mode);
@@ -38,7 +40,7 @@ class Speculator {
   Coordinator& coordinator_;
   program::CellPredictions predictions_;
   /// By Program::id, with collisions: see record_lock_need().
-  std::bitset<1024> is_locking_program_;
+  std::array<Duration, 1024> confirmation_times_{};
 };
 
 }  // namespace firmdb::txn
