@@ -413,7 +413,7 @@ class JoinPlanner {
       }
     }
     const bool has_start = take_sample_times(*candidate.table, own_conjuncts).has_start();
-    candidate.range_start_tables = has_start ? TableSet() : other_tables;
+    candidate.range_start_tables = has_start || is_version_7 ? TableSet() : other_tables;
     if (!has_start || frame_tables.any()) {
       FixedColumns& columns = candidate.required_keys.emplace_back();
       for (const ColumnIndex column : candidate.table->primary_key) {
