@@ -298,7 +298,7 @@ class FaultInjector:
                 for node in nodes:
                     shutil.rmtree(self._get_directory(node))
                 self._sleep_randomly()
-            # Only a minority of the new nodes may fail: see docs/known-issues.md#outages.
+            # Only a minority of the new nodes fail.
             faulty_sites = [(site + 1) % len(self._sites), *[site] * (self._replica_count > 1)]
             self._shard_index = 0
             arguments = ("site", "recover", str(site), "--from", source, *paths, "--accept-loss")

@@ -1,4 +1,4 @@
-"""BUGS.md, commands: "Send by criticality, keep each topic's order, and drop nothing."
+"""A committed command is published, although a more critical one for another device shares its topic.
 
 Trigger:  plain use, with one topic for a bay controller, whose payload names the breaker. An operator at site 0 opens
           one breaker of site 1 while a trip of criticality 15 opens another. The transactions share no row.

@@ -1,6 +1,6 @@
 """docs/operations.md: adjacent versions work together, and after a finalization the old release "refuses to run".
 
-It needs $FIRMDB_VERSION_7_BUILD, a build of 58365e87.
+It needs $FIRMDB_RELEASE_BUILD, a build of 58365e87.
 
 Trigger:  a site whose machine has the previous release is added to a cluster of version 8. With the argument `new`, it
           is a site of a new cluster that starts after the first definitions.
@@ -32,7 +32,7 @@ CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw > 1000 DO ALSO SELECT tri
 
 def check_site(case: Case) -> str:
     warnings.simplefilter("ignore")
-    build = case.build if case.is_control else Path(os.environ["FIRMDB_VERSION_7_BUILD"])
+    build = case.build if case.is_control else Path(os.environ["FIRMDB_RELEASE_BUILD"])
     site_count = 4 if "new" in case.arguments else 3
     cluster = ShardedCluster(case, [1] * site_count, [1] * site_count)
     cluster.start_nodes("0.0", "1.0", "2.0")

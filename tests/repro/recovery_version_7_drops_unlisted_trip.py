@@ -1,6 +1,6 @@
 """docs/site-recovery.md, What a site keeps: firings that another site was handing over are canceled, "and are listed".
 
-Trigger:  a cluster of version 7 (from $FIRMDB_VERSION_7_BUILD) runs this release, and is not finalized. Site 2 stops,
+Trigger:  a cluster of version 7 (from $FIRMDB_RELEASE_BUILD) runs this release, and is not finalized. Site 2 stops,
           and a rule at site 1 hands it a trip. Site 2 is recovered from its replica. The overload lasts.
 Expected: the trip is retried, as with 58365e87, or the report lists it.
 Got:      the breaker stays closed, and neither the report nor firmdb_failed_actions names the trip.
@@ -28,7 +28,7 @@ CREATE RULE overload AS ON UPDATE TO flow WHERE NEW.mw > 1000
 
 def check_trip(case: Case) -> str:
     cluster = ShardedCluster(case, [1, 1, 1], [1, 1, 1])
-    cluster.start_nodes(*cluster.nodes, program=Path(os.environ["FIRMDB_VERSION_7_BUILD"]) / "bin/firmdb")
+    cluster.start_nodes(*cluster.nodes, program=Path(os.environ["FIRMDB_RELEASE_BUILD"]) / "bin/firmdb")
     cluster.require_ready()
     with cluster.connect_client() as client:
         client.apply_definitions(SCHEMA)

@@ -2,7 +2,7 @@
 
 Trigger:  a cluster of version 7 runs this release, and is not finalized. A sensor has failed, and its expiry rule has
           shed 50 MW. A backup is taken and restored. The sensor stays silent. The run takes 70 s.
-Expected: 50 MW are shed, as with 58365e87 alone, which is in $FIRMDB_VERSION_7_BUILD.
+Expected: 50 MW are shed, as with 58365e87 alone, which is in $FIRMDB_RELEASE_BUILD.
 Got:      100 MW after a minute: the backup has the sensor, but not the episode of its expiry.
 Control:  the upgrade is finalized before the backup.
 """
@@ -29,7 +29,7 @@ CREATE RULE sensor_failure AS ON DELETE TO flow DO ALSO SELECT trigger_transacti
 
 def check_restore(case: Case) -> None:
     cluster = ShardedCluster(case, [1], [1])
-    cluster.start_nodes("0.0", program=Path(os.environ["FIRMDB_VERSION_7_BUILD"]) / "bin/firmdb")
+    cluster.start_nodes("0.0", program=Path(os.environ["FIRMDB_RELEASE_BUILD"]) / "bin/firmdb")
     cluster.require_ready()
     with cluster.connect_client() as client:
         client.apply_definitions(SCHEMA)

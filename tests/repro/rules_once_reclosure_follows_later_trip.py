@@ -1,4 +1,4 @@
-"""PROMISES R14, docs/rules.md, Order of a sensor's firings: a firing supersedes the earlier ones that have not proposed
+"""docs/rules.md, Order of a sensor's firings: a firing supersedes the earlier ones that have not proposed
 commit, so the firings of one sensor take effect in the order of its samples.
 
 Trigger: no fault. A `once` rule recloses when the voltage is normal, and waits for its synchronism check. A later

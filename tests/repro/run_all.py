@@ -4,8 +4,8 @@
     run_all.py --build build [--control] [--jobs 6] ['rules_*' sql_discarded_error_drops_write ...]
 
 With --known-issues it runs the cases of known_issues.toml, and fails if a deterministic one passes.
-Otherwise the exit code is 0 only if all pass. The upgrade cases need $FIRMDB_OLD_BUILD, a build directory
-of commit 5550092.
+Otherwise the exit code is 0 only if all pass. The upgrade cases need build directories of earlier releases:
+$FIRMDB_RELEASE_BUILD (commit 58365e87), $FIRMDB_PREVIOUS_BUILD (974354f) or $FIRMDB_OLD_BUILD (5550092).
 """
 
 from __future__ import annotations
