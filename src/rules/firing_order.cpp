@@ -14,7 +14,7 @@ constexpr int kSupersedePercent = 33;
 constexpr int kTimeoutPercent = 60;
 /// Bounds the delay of a trip by a replacement that hangs.
 constexpr Duration kMaxProtectionTime = std::chrono::seconds(1);
-/// After this many supersessions in succession, a rule's samples are taken to continue.
+/// After this many supersessions in succession, a rule counts as starved.
 constexpr int kMaxSupersededCount = 2;
 constexpr std::ptrdiff_t kMaxFamiliesPerSensor = 256;
 /// Bounds the time of a poll. The remaining sensors wait for the next one.
@@ -175,6 +175,9 @@ std::vector<state::Fence> FiringOrder::list_overdue_fences(const Family& family,
 
 void FiringOrder::submit_firing(SensorFiring root, std::optional<Error> error) {
   const state::Firing& firing = root.firing;
+  if (!superseding_rules_.empty() && !root.replaces_superseded_firing) [[unlikely]] {
+    superseding_rules_.erase(EpisodeId(firing.episode->key, firing.lineage.root_rule));
+  }
   Families& families = sensors_[firing.episode->key];
   families.push_back({.rule = firing.lineage.root_rule,
                       .link_time = firing.episode->started_at,
@@ -393,7 +396,8 @@ bool FiringOrder::has_waiter(ByteView key, program::RuleId rule) const {
 
 void FiringOrder::on_episode_ended(ByteView key, program::RuleId rule) {
   overdue_.end_episode(key, rule);
-  if (!preempted_episodes_.empty()) [[unlikely]] {
+  if (!preempted_episodes_.empty() || !superseding_rules_.empty()) [[unlikely]] {
+    superseding_rules_.erase(EpisodeId(key, rule));
     preempted_episodes_.erase(EpisodeId(key, rule));
   }
   const auto sensor = sensors_.find(absl::string_view(key.data(), key.size()));
@@ -518,6 +522,13 @@ bool FiringOrder::depends_on_effect(const Family& family, const Family& later) {
           (family.criticality < criticality) == family.is_episode_open);
 }
 
+bool FiringOrder::is_starved_by(const Family& family, const Family& later) const {
+  const auto rules =
+      superseding_rules_.find(EpisodeId(later.waiter->root.firing.episode->key, family.rule));
+  return rules != superseding_rules_.end() &&
+         std::ranges::count(rules->second, later.rule) >= kMaxSupersededCount;
+}
+
 bool FiringOrder::is_protected(const Family& family, const Family& later) const {
   const Criticality criticality = family.criticality;
   if (family.demand.supersedes(criticality)) {
@@ -529,9 +540,13 @@ bool FiringOrder::is_protected(const Family& family, const Family& later) const 
   const bool is_replaceable =
       later.waiter->has_successor ||
       (family.superseded_count >= kMaxSupersededCount && !later.waiter->root.fires_on_change);
-  if (!family.is_unreachable && criticality >= later.waiter->root.criticality &&
+  // Before version 8, a refused `once` firing is not repeated.
+  const bool may_refuse =
+      !later.waiter->root.is_once || context_.state.version.active >= kClusterVersion8;
+  if (may_refuse && !family.is_unreachable && criticality >= later.waiter->root.criticality &&
       (family.rule == later.rule ? now < family.self_protected_until && is_replaceable
-                                 : now < family.protected_until && family.is_episode_open)) {
+                                 : now < family.protected_until && family.is_episode_open &&
+                                       is_starved_by(family, later))) {
     return true;
   }
   const std::optional<state::Demand> demand = make_supersession(family, later);
@@ -541,14 +556,21 @@ bool FiringOrder::is_protected(const Family& family, const Family& later) const 
 void FiringOrder::supersede_families(std::span<Family> earlier, Family& family) {
   for (Family& other : earlier) {
     if (other.precedes(family) && !is_compatible(other, family) && !is_protected(other, family)) {
+      const bool was_superseded = other.demand.is_superseded;
       impose_demand(other, make_supersession(other, family).value_or(state::Demand()));
       if (other.rule == family.rule && other.started_at != MonotonicTime::max()) {
         family.superseded_count = std::max(family.superseded_count, other.superseded_count + 1);
       }
       const SensorFiring& root = family.waiter->root;
-      if (other.is_once && other.is_episode_open && other.rule != family.rule &&
-          other.criticality < root.criticality && other.demand.is_superseded) {
-        preempted_episodes_.emplace(root.firing.episode->key, other.rule);
+      if (other.rule == family.rule || !other.is_episode_open || !other.demand.is_superseded) {
+        continue;
+      }
+      const EpisodeId id(root.firing.episode->key, other.rule);
+      if (other.is_once && other.criticality < root.criticality) {
+        preempted_episodes_.insert(id);
+      }
+      if (!was_superseded && !is_starved_by(other, family)) {
+        superseding_rules_[id].push_back(family.rule);
       }
     }
   }

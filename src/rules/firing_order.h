@@ -115,7 +115,8 @@ class FiringOrder {
     bool is_once = false;
     /// Its episode needs it, and each later sample has satisfied its condition on the values.
     bool is_confirmed = false;
-    /// Until then, no equally critical firing of another rule aborts it while it is reachable.
+    /// Until then, no equally critical rule that keeps superseding its rule aborts it while it is
+    /// reachable.
     MonotonicTime protected_until;
     /// The same for the firings of its own rule that are not more critical.
     MonotonicTime self_protected_until;
@@ -171,6 +172,8 @@ class FiringOrder {
   /// The demand with which `later` aborts `family`, or nullopt if it may abort none of it.
   [[nodiscard]] static std::optional<state::Demand> make_supersession(const Family& family,
                                                                       const Family& later);
+  /// Whether the rule of `later` has superseded that of `family` kMaxSupersededCount times.
+  [[nodiscard]] bool is_starved_by(const Family& family, const Family& later) const;
   [[nodiscard]] bool is_protected(const Family& family, const Family& later) const;
   /// Whether `later` may start before `family` ends without aborting it, as if one sample had fired
   /// both.
@@ -199,6 +202,9 @@ class FiringOrder {
   absl::flat_hash_map<program::Key, Families> sensors_;
   OverdueFamilies overdue_;
   absl::flat_hash_set<EpisodeId> preempted_episodes_;
+  /// For each episode whose latest firings were all superseded: the other rules that have done it,
+  /// each at most kMaxSupersededCount times.
+  absl::flat_hash_map<EpisodeId, absl::InlinedVector<program::RuleId, 4>> superseding_rules_;
   /// The sensors whose waiters poll() reconsiders.
   std::deque<program::Key> changed_sensors_;
   absl::flat_hash_set<program::Key> changed_keys_;

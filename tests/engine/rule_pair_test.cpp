@@ -198,6 +198,25 @@ TEST_F(BreakerTest, HangingCheckDelaysAnEquallyCriticalTripByAtMostASecond) {
   EXPECT_EQ(get_load(3, 0), 0);
 }
 
+TEST_F(BreakerTest, HangingCheckDelaysTheThirdTripByAtMostASecond) {
+  define_waiting_reclosure();
+  define_rule("other", "", "await_voltage()");
+  define_rule("trip", kHigh, "shed(3, 0, 1), deadline => '100ms'");
+  publish_series({500, 1200, 500, 1200, 500}, 100ms);
+  ASSERT_EQ(get_load(3, 0), kInitialLoad - 2);
+  publish_series(std::vector<double>(25, 1200), 50ms);
+  EXPECT_EQ(get_load(3, 0), kInitialLoad - 3);
+}
+
+TEST_F(BreakerTest, HangingCheckThatAnAlarmHasSupersededRefusesNoShortTrip) {
+  define_waiting_reclosure();
+  define_rule("other", "", "await_voltage()");
+  define_rule("alarm", "WHERE NEW.mw = 600", "raise_alarm(), deadline => '50ms'");
+  define_rule("trip", kHigh, "open_breaker(), deadline => '100ms'");
+  publish_series({500, 600, 500, 600, 500, 1200, 500, 500, 500}, 50ms);
+  EXPECT_EQ(get_load(3, 0), 0);
+}
+
 TEST_F(BreakerTest, IdleRepeatSupersedesItsOwnRuleBeforeItEnds) {
   define_waiting_reclosure();
   define_procedure("await_other()", "SELECT mw INTO far_mw FROM far_flow WHERE site = 2;");
