@@ -23,12 +23,10 @@ std::uint64_t hash_key(ByteView key) { return XXH3_64bits(key.data(), key.size()
 }  // namespace
 
 void ProbeHistory::add_probe(const ProbedSample& sample) {
-  if (sample.sampled_at <= last_write_at) {
-    return;
-  }
-  if (sample.has_write) {
+  const bool is_later = sample.sampled_at > last_write_at;
+  if (is_later && sample.has_write) {
     *this = {.last_write_at = sample.sampled_at};
-  } else if (sample.failures.empty()) {
+  } else if (is_later && sample.failures.empty()) {
     idle_since = std::min(idle_since, sample.sampled_at);
   }
 }

@@ -114,9 +114,11 @@ TEST_F(LastingOverloadTest, AlternatingSensorsKeepTheEpisodeOpenForAtMostAMinute
   define_sum_check("true");
   for (int second = 0; second < 68; ++second) {
     submit_flow(0, 1 + (second % 2), 5);
-    publish_samples(second < 3 || second == 67 ? kOverloadMw : kNormalMw, 1s, 250ms);
+    // The overload is last seen with a sensor that the next probe skips.
+    publish_series({second == 2 || second == 67 ? kOverloadMw : kNormalMw, kNormalMw}, 500ms);
   }
   EXPECT_EQ(count_sheds(0), 2);
+  EXPECT_THAT(list_report_messages(), Contains(HasSubstr("the episode stays open")));
 }
 
 TEST_F(LastingOverloadTest, StaleSensorsBeyondTheReadLimitFailNoProbe) {
