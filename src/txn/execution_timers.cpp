@@ -184,7 +184,9 @@ Duration Execution::estimate_confirmation_time(const Transaction& transaction,
           3 * std::max(round_trip, find_max_round_trip(context_, context_.router.get_witnesses()));
     }
   }
-  // Both the confirming run and the next attempt repeat the reads.
+  // Both the confirming run and the next attempt repeat the reads, but not a long wait for them.
+  constexpr int kMaxReadRoundCount = 4;
+  read_time = std::min(read_time, kMaxReadRoundCount * round_trip);
   return (kRoundCount * (round_trip + context_.log.get_latency())) + (2 * read_time) + lead;
 }
 
@@ -229,9 +231,18 @@ void Execution::check_predicted_round(const AttemptId& id, Duration interval) {
   } else if (transaction->stage == Stage::kDeciding) {
     shards = decider_.list_missing_voters(id);
   }
+  // A shard that is heard may not hear this one, or may have lost its majority. If it is only slow,
+  // the confirmation must leave the time to commit, and must not add to an overload.
+  constexpr int kWaitTimeDivisor = 4;
+  const Timeline& timeline = transaction->timeline;
+  const bool is_overdue =
+      get_time() - timeline.started_at >= timeline.control_point / kWaitTimeDivisor &&
+      can_yield(*transaction, shards);
   const bool is_stalled = std::ranges::any_of(shards, [&](ShardId shard) {
-    return shard != context_.get_shard() && (!context_.router.has_heard_recently(shard) ||
-                                             context_.router.get_round_trip(shard) > interval);
+    return shard != context_.get_shard() &&
+           (!context_.router.has_heard_recently(shard) ||
+            context_.router.get_round_trip(shard) > interval ||
+            (is_overdue && context_.router.get_admission_level(shard) == 0));
   });
   if (is_stalled) {
     speculator_.try_rerun_exactly(*transaction);

@@ -5,6 +5,15 @@
 namespace firmdb::txn {
 namespace {
 
+/// Only a predicted branch may have skipped them. The next attempt skips an unreachable site again
+/// without a wait, unlike a silent one.
+void forget_unreachable_sites(const site::LeaderContext& context, Transaction& transaction) {
+  std::erase_if(transaction.skipped_sites, [&](SiteId site) {
+    return std::ranges::none_of(context.node.topology.list_site_shards(site),
+                                [&](ShardId shard) { return context.router.is_reachable(shard); });
+  });
+}
+
 /// After this many, a transaction reads and locks the rows of its conditions. Around one crossing
 /// of a busy row, a writer often needs three predictions: below, crossing and above.
 constexpr std::uint8_t kMaxMispredictions = 6;
@@ -35,6 +44,7 @@ void Speculator::record_cells(ShardId sender, std::span<const program::CellValue
 // by kMaxMispredictions and replace reads, so overload does not deny them.
 void Speculator::restart_transaction(Transaction& transaction) {
   context_.node.metrics.increment(site::Counter::kMispredictions);
+  forget_unreachable_sites(context_, transaction);
   if (++transaction.misprediction_count >= kMaxMispredictions) {
     transaction.locks_all_reads = true;
   }
@@ -54,6 +64,7 @@ bool Speculator::try_rerun_exactly(Transaction& transaction) {
     return false;
   }
   context_.node.metrics.increment(site::Counter::kExactFallbacks);
+  forget_unreachable_sites(context_, transaction);
   restart_in_mode(transaction, SpeculationMode::kConfirming);
   return true;
 }

@@ -6,6 +6,9 @@ namespace {
 
 class PredictionRepairTest : public EngineTest {
  public:
+  PredictionRepairTest()
+      : EngineTest([](ClusterOptions& options) { options.links.base_round_trip = 2ms; }) {}
+
   void expect_commits_without_site_3(const std::string& procedure) {
     faults.isolate_sites({3}, Direction::kBoth, 10s);
     run_for(600ms);
@@ -38,6 +41,45 @@ TEST_F(PredictionRepairTest, RowThatHomeHasNeverSeenSelectsNoBranch) {
   define_trip("END IF; CALL shed(0, 1, 1);");
   expect_commits_without_site_3("trip");
   EXPECT_EQ(get_load(0, 1), kInitialLoad - 3);
+}
+
+TEST_F(PredictionRepairTest, UntakenBranchAwaitsNoSiteThatIsOnlyHeard) {
+  define_trip("ELSE CALL shed(0, 1, 1); END IF;");
+  for (const bool is_link_cut : {true, false}) {
+    query_rows(0, "UPDATE feeder SET load_kw = 100 WHERE site = 0 AND id = 0");
+    EXPECT_THAT(wait_for_answer(submit_call(0, "trip", {})), is_committed());
+    query_rows(0, "UPDATE feeder SET load_kw = 0 WHERE site = 0 AND id = 0");
+    run_for(100ms);
+    if (is_link_cut) {
+      faults.cut_links(0, {3}, Direction::kOutgoing, 1s);
+    } else {
+      std::vector<Node*> followers = cluster.list_replicas(3);
+      std::erase(followers, &get_leader(3));
+      faults.pause_nodes(followers, 1s);
+    }
+    const Submission call = submit_call(0, "trip", {}, {100ms, 15});
+    EXPECT_THAT(wait_for_answer(call), is_committed()) << is_link_cut;
+    // A restart at the control point would leave no margin.
+    EXPECT_LT(call.get_latency(), 50ms) << is_link_cut;
+    run_for(3s);
+  }
+  EXPECT_EQ(get_load(0, 1), kInitialLoad - 2);
+}
+
+TEST_F(PredictionRepairTest, OnlyATakenBranchReportsASkippedSite) {
+  define(R"(CREATE PROCEDURE trip() LANGUAGE plpgsql AS $$ DECLARE v bigint; BEGIN
+    SELECT load_kw INTO v FROM feeder WHERE site = 0 AND id = 0;
+    IF v < 50 THEN UPDATE feeder SET load_kw = 1 WHERE id = 2 AND is_reachable(site); END IF;
+    CALL shed(0, 1, 1);
+  END $$)");
+  faults.isolate_sites({3}, Direction::kBoth, 10s);
+  run_for(600ms);
+  for (const std::int64_t load : {100, 0, 100}) {
+    query_rows(0, fmt::format("UPDATE feeder SET load_kw = {} WHERE site = 0 AND id = 0", load));
+    const Decision decision = wait_for_answer(submit_call(0, "trip", {}));
+    EXPECT_THAT(decision, is_committed());
+    EXPECT_EQ(decision.result.skipped_sites.size(), load == 0 ? 1 : 0);
+  }
 }
 
 TEST_F(PredictionRepairTest, PredictedArgumentOfARuleNeedsNoLostSite) {
