@@ -52,7 +52,7 @@ void Stream::connect_socket(Socket& socket) {
                          }
                          ReceiveBuffer::enable_timestamps(socket.native_handle());
                          is_established_ = true;
-                         decoder_.send_requests();
+                         decoder_.start_connection();
                          wait_for_bytes(socket);
                        });
 }

@@ -10,6 +10,11 @@ namespace {
 constexpr std::size_t kMaxHeldFrames = 32;
 /// A device flags a change of configuration for one minute, so a longer silence can hide one.
 constexpr Duration kMaxSilence = std::chrono::seconds(55);
+/// A datagram is assumed to be overtaken by none that was sent this much later. A request over UDP
+/// is repeated after this time.
+constexpr Duration kMaxReordering = std::chrono::milliseconds(50);
+/// After this many polls without a reply, the device is asked with its data turned off.
+constexpr std::uint64_t kMaxUnansweredPolls = 3;
 
 /// Devices round a reporting instant such as 1/60 s differently, and in different time bases. A
 /// fraction within one step of an instant becomes that instant, so that their timestamps are equal.
@@ -42,6 +47,16 @@ void StreamDecoder::reset_stream() {
   partial_frame_.clear();
 }
 
+void StreamDecoder::start_connection() {
+  requests_.clear();
+  unanswered_poll_count_ = 0;
+  send_requests();
+}
+
+bool StreamDecoder::can_reorder() const {
+  return mapping_.port != 0 && (mapping_.protocol == Protocol::kUdp || mapping_.listen_port != 0);
+}
+
 void StreamDecoder::discard_configuration() {
   configuration_body_.clear();
   is_current_ = false;
@@ -51,7 +66,17 @@ void StreamDecoder::discard_configuration() {
 }
 
 void StreamDecoder::send_requests() {
-  if (configuration_body_.empty() || !held_frames_.empty()) {
+  unanswered_poll_count_ = held_frames_.empty() ? 0 : unanswered_poll_count_ + 1;
+  if (mapping_.port != 0 && unanswered_poll_count_ == kMaxUnansweredPolls) {
+    // Some devices ignore the request while they send data.
+    send_command_(Command::kStopData);
+    request_configuration();
+    needs_start_command_ = true;
+    send_command_(Command::kStartData);
+  } else if (unanswered_poll_count_ == 1 && !requests_.empty()) {
+    // Replies arrive. Another request would add to those in transit at every poll.
+    return;
+  } else if (configuration_body_.empty() || !held_frames_.empty()) {
     request_configuration();
   } else if (needs_start_command_) {
     send_command_(Command::kStartData);
@@ -63,6 +88,10 @@ void StreamDecoder::request_configuration() {
   if (mapping_.port != 0) {
     // A reply can directly precede an announced change.
     is_next_configuration_current_ = false;
+    if (can_reorder() && requests_.size() < kMaxHeldFrames) {
+      requests_.push_back(held_frame_count_);
+    }
+    requested_at_ = last_arrived_at_.value_or(WallTime());
     send_command_(Command::kSendConfiguration);
   }
 }
@@ -80,7 +109,7 @@ void StreamDecoder::receive_bytes(ByteView bytes, WallTime arrived_at) {
   partial_frame_ += bytes;
   ByteView remaining = partial_frame_;
   for (ByteView frame; !(frame = take_frame(remaining)).empty();) {
-    receive_frame(frame, arrived_at);
+    receive_frame(frame, arrived_at, Protocol::kTcp);
   }
   partial_frame_.erase(0, partial_frame_.size() - remaining.size());
 }
@@ -88,7 +117,7 @@ void StreamDecoder::receive_bytes(ByteView bytes, WallTime arrived_at) {
 void StreamDecoder::receive_datagram(ByteView datagram, WallTime arrived_at) {
   try {
     for (ByteView frame; !(frame = take_frame(datagram)).empty();) {
-      receive_frame(frame, arrived_at);
+      receive_frame(frame, arrived_at, Protocol::kUdp);
     }
     if (!datagram.empty()) {
       throw FrameError(fmt::format("a datagram ends after {} bytes of a frame", datagram.size()));
@@ -98,7 +127,7 @@ void StreamDecoder::receive_datagram(ByteView datagram, WallTime arrived_at) {
   }
 }
 
-void StreamDecoder::receive_frame(ByteView bytes, WallTime arrived_at) {
+void StreamDecoder::receive_frame(ByteView bytes, WallTime arrived_at, Protocol protocol) {
   try {
     const Frame frame = decode_frame(bytes);
     if (frame.stream_id != mapping_.id) {
@@ -106,7 +135,7 @@ void StreamDecoder::receive_frame(ByteView bytes, WallTime arrived_at) {
     }
     if (frame.type == FrameType::kConfiguration) {
       check_continuity(arrived_at);
-      receive_configuration(frame.body);
+      receive_configuration(frame.body, arrived_at, protocol);
     } else if (frame.type == FrameType::kData) {
       check_continuity(arrived_at);
       receive_data(bytes, frame, arrived_at);
@@ -117,6 +146,8 @@ void StreamDecoder::receive_frame(ByteView bytes, WallTime arrived_at) {
 }
 
 void StreamDecoder::check_continuity(WallTime arrived_at) {
+  // The wall clock can step back.
+  min_confirmable_time_ = std::min(min_confirmable_time_, arrived_at + kMaxReordering);
   const Duration silence = std::chrono::abs(
       arrived_at - std::exchange(last_arrived_at_, arrived_at).value_or(arrived_at));
   if (silence > std::min(mapping_.timeout, kMaxSilence) && silence > 3 * get_frame_period()) {
@@ -124,10 +155,28 @@ void StreamDecoder::check_continuity(WallTime arrived_at) {
   }
 }
 
-void StreamDecoder::receive_configuration(ByteView body) {
+std::uint64_t StreamDecoder::complete_request(Protocol protocol) {
   is_request_pending_ = false;
+  unanswered_poll_count_ = 0;
+  if (requests_.empty()) {
+    return can_reorder() ? 0 : held_frame_count_;
+  }
+  const std::uint64_t end_index = requests_.front();
+  // TCP delivers each reply in order. Over UDP, the repeated requests replace lost ones.
+  requests_.erase(requests_.begin(),
+                  protocol == Protocol::kTcp ? requests_.begin() + 1 : requests_.end());
+  return end_index;
+}
+
+void StreamDecoder::receive_configuration(ByteView body, WallTime arrived_at, Protocol protocol) {
+  const std::uint64_t end_index = complete_request(protocol);
   const bool is_identical = !configuration_body_.empty() && body == configuration_body_;
   if (!is_identical) {
+    if (can_reorder()) {
+      is_current_ = false;
+      is_next_configuration_current_ = false;
+      min_confirmable_time_ = arrived_at + kMaxReordering;
+    }
     adopt_configuration(body);
   }
   if (held_frames_.empty()) {
@@ -136,17 +185,30 @@ void StreamDecoder::receive_configuration(ByteView body) {
   }
   const auto run_start =
       std::find_if_not(held_frames_.rbegin(), held_frames_.rend(), [this](const HeldFrame& held) {
-        return !held.has_change_bit && is_unflagged(decode_frame(held.bytes));
+        return is_run_frame(held);
       }).base();
-  is_current_ = run_start != held_frames_.end();
+  is_current_ = run_start != held_frames_.end() && run_start->index < end_index;
   is_next_configuration_current_ = is_current_;
   if (is_identical) {
-    decode_frames(held_frames_);
+    const auto first_confirmable =
+        std::find_if(held_frames_.begin(), run_start, [this](const HeldFrame& held) {
+          return !can_reorder() || held.arrived_at >= min_confirmable_time_;
+        });
+    drop_frames(held_frames_, first_confirmable - held_frames_.begin());
+    for (; !held_frames_.empty() && (is_current_ || held_frames_.front().index < end_index);
+         held_frames_.pop_front()) {
+      decode_data(decode_frame(held_frames_.front().bytes), held_frames_.front().arrived_at);
+    }
   } else {
     // A spontaneous stream's frames have waited too long to be of use.
     drop_frames(held_frames_,
                 mapping_.port == 0 ? held_frames_.size() : run_start - held_frames_.begin());
-    preceding_frames_ = std::exchange(held_frames_, {});
+    if (is_current_) {
+      preceding_frames_ = std::exchange(held_frames_, {});
+    }
+  }
+  if (!held_frames_.empty() && (requests_.empty() || requests_.back() < held_frame_count_)) {
+    request_configuration();
   }
 }
 
@@ -188,16 +250,27 @@ void StreamDecoder::receive_data(ByteView bytes, const Frame& frame, WallTime ar
   }
   is_current_ = false;
   drop_frames(preceding_frames_, preceding_frames_.size());
-  held_frames_.push_back({Bytes(bytes), arrived_at, has_change_bit(frame)});
+  held_frames_.push_back({Bytes(bytes), arrived_at, has_change_bit(frame), held_frame_count_++});
   is_next_configuration_current_ = mapping_.port == 0 && !held_frames_.back().has_change_bit;
-  drop_frames(held_frames_, held_frames_.size() > kMaxHeldFrames ? 1 : 0);
-  if (!is_request_pending_) {
+  if (held_frames_.size() > kMaxHeldFrames) {
+    if (is_run_frame(held_frames_[0]) && is_run_frame(held_frames_[1])) {
+      // Both have one configuration, so a reply that confirms the first confirms the second.
+      held_frames_[1].index = held_frames_[0].index;
+    }
+    drop_frames(held_frames_, 1);
+  }
+  if (!is_request_pending_ || (mapping_.protocol == Protocol::kUdp &&
+                               std::chrono::abs(arrived_at - requested_at_) >= kMaxReordering)) {
     request_configuration();
   }
 }
 
 bool StreamDecoder::is_unflagged(const Frame& frame) const {
   return frame.body.size() == body_bytes_ && !has_change_bit(frame);
+}
+
+bool StreamDecoder::is_run_frame(const HeldFrame& held) const {
+  return !held.has_change_bit && is_unflagged(decode_frame(held.bytes));
 }
 
 bool StreamDecoder::has_change_bit(const Frame& frame) const {

@@ -9,6 +9,8 @@
 //  - The frames between two identical CFG-2 frames have that configuration, since CFGCNT counts
 //    the changes.
 // A CFG-2 frame with which a device starts its stream unrequested also describes the first run.
+// Unless one TCP connection carries both, a CFG-2 frame and data frames can overtake each other. A
+// reply then follows only the frames that had arrived before its request was sent.
 #pragma once
 
 #include <deque>
@@ -25,8 +27,9 @@ class StreamDecoder {
 
   /// Forgets the configuration and any partial frame.
   void reset_stream();
-  /// Asks for the configuration, or for data if none has followed it. Call it on each new
-  /// connection, and periodically.
+  /// Forgets the requests that preceded the connection, and sends the first one.
+  void start_connection();
+  /// Asks for the configuration, or for data if none has followed it. Call it periodically.
   void send_requests();
   /// Handles the next bytes of a TCP connection. Throws FrameError if the frame boundaries are
   /// lost.
@@ -44,18 +47,27 @@ class StreamDecoder {
     WallTime arrived_at;
     /// By the configuration at its arrival.
     bool has_change_bit = false;
+    /// `held_frame_count_` before this frame, or before a dropped one of its run.
+    std::uint64_t index = 0;
   };
 
   [[nodiscard]] Duration get_frame_period() const;
-  void receive_frame(ByteView bytes, WallTime arrived_at);
+  /// True if replies and data frames can overtake each other.
+  [[nodiscard]] bool can_reorder() const;
+  void receive_frame(ByteView bytes, WallTime arrived_at, Protocol protocol);
   /// Discards the configuration if the device may have restarted, or flagged a change unseen.
   void check_continuity(WallTime arrived_at);
   void discard_configuration();
-  void receive_configuration(ByteView body);
+  void receive_configuration(ByteView body, WallTime arrived_at, Protocol protocol);
+  /// Removes the request that a CFG-2 frame answers. Returns the HeldFrame::index below which
+  /// frames were sent before that CFG-2 frame.
+  std::uint64_t complete_request(Protocol protocol);
   void adopt_configuration(ByteView body);
   void receive_data(ByteView bytes, const Frame& frame, WallTime arrived_at);
   /// True if `frame` has the size of the last configuration, and no configuration-change bit.
   [[nodiscard]] bool is_unflagged(const Frame& frame) const;
+  /// True if `held` is unflagged, and had no change bit at its arrival either.
+  [[nodiscard]] bool is_run_frame(const HeldFrame& held) const;
   [[nodiscard]] bool has_change_bit(const Frame& frame) const;
   void request_configuration();
   void drop_frames(std::deque<HeldFrame>& frames, std::size_t frame_count);
@@ -82,6 +94,16 @@ class StreamDecoder {
   /// The next CFG-2 frame is current, unless a data frame is held.
   bool is_next_configuration_current_ = true;
   bool is_request_pending_ = false;
+  /// `held_frame_count_` at each unanswered request, if can_reorder().
+  std::deque<std::uint64_t> requests_;
+  /// `last_arrived_at_` at the last request.
+  WallTime requested_at_;
+  /// The calls of send_requests() with held frames since the last CFG-2 frame.
+  std::uint64_t unanswered_poll_count_ = 0;
+  /// Of all frames that were ever held.
+  std::uint64_t held_frame_count_ = 0;
+  /// A frame that arrives before this time may precede the last change of configuration.
+  WallTime min_confirmable_time_;
   /// No data frame has followed a new configuration.
   bool needs_start_command_ = false;
   std::optional<WallTime> last_arrived_at_;

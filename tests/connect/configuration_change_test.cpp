@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <map>
 #include <random>
 
 #include "connect_c37118/simulated_unit.h"
@@ -15,6 +16,7 @@ namespace {
 
 constexpr int kFramesPerSecond = 5;
 constexpr int kFramesPerMinute = 60 * kFramesPerSecond;
+constexpr std::size_t kTimeColumn = 2;
 constexpr std::size_t kHzColumn = 3;
 constexpr std::size_t kVoltsColumn = 5;
 
@@ -162,6 +164,136 @@ void check_scenario(const Scenario& scenario) {
 TEST(ConfigurationChangeTest, NoFrameIsDecodedWithAnOutdatedConfiguration) {
   for (std::uint32_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
     check_scenario({(seed & 1U) != 0, (seed & 2U) != 0, seed});
+  }
+}
+
+/// A commanded device with 50 frames/s whose replies and data frames take separate paths.
+class TwoPathDevice {
+ public:
+  explicit TwoPathDevice(const std::string& stream_keys)
+      : mapping_(parse_mapping(
+            kPhasorColumns + "[[stream]]\nhost = '127.0.0.1'\nid = 1\nport = 1\n" + stream_keys,
+            "test.toml", find_test_table)),
+        decoder_(mapping_.streams[0], recorder_.metrics, sink,
+                 [this](Command command) { handle_command(command); }) {}
+
+  void run_milliseconds(int count) {
+    for (const int end_ms = now_ms_ + count; now_ms_ < end_ms; ++now_ms_) {
+      if (now_ms_ % 250 == 0) {
+        decoder_.send_requests();
+      }
+      if (is_streaming_ && now_ms_ % 20 == 0) {
+        Measurement measurement = make_simulated_measurement(60, 0);
+        measurement.status = is_flagged ? kConfigurationChangeBit : 0;
+        Bytes body;
+        append_measurement(body, configuration_.units[0], measurement);
+        frames_.emplace(now_ms_ + data_delay_ms,
+                        encode_data_frame(1, configuration_, get_time(), body));
+      }
+      while (!frames_.empty() && frames_.begin()->first <= now_ms_) {
+        const Bytes frame = std::move(frames_.extract(frames_.begin()).mapped());
+        if (mapping_.streams[0].protocol == Protocol::kTcp &&
+            (mapping_.streams[0].listen_port == 0 ||
+             decode_frame(frame).type == FrameType::kConfiguration)) {
+          decoder_.receive_bytes(frame, get_time());
+        } else {
+          decoder_.receive_datagram(frame, get_time());
+        }
+      }
+    }
+  }
+
+  void double_scale() { configuration_.units[0].phasor_scales[1].factor *= 2; }
+  /// Requires a row.
+  [[nodiscard]] Duration get_reading_age() const {
+    return get_time() - std::get<WallTime>(sink.rows.back().at(kTimeColumn));
+  }
+
+  RowRecorder sink;
+  bool is_flagged = false;
+  bool ignores_requests_while_streaming = false;
+  int reply_delay_ms = 1;
+  int data_delay_ms = 1;
+  int lost_reply_count = 0;
+
+ private:
+  [[nodiscard]] WallTime get_time() const {
+    return WallTime(std::chrono::seconds(1'800'000'000) + std::chrono::milliseconds(now_ms_));
+  }
+
+  void handle_command(Command command) {
+    if (command != Command::kSendConfiguration) {
+      is_streaming_ = command == Command::kStartData;
+    } else if (lost_reply_count > 0) {
+      --lost_reply_count;
+    } else if (!is_streaming_ || !ignores_requests_while_streaming) {
+      frames_.emplace(now_ms_ + reply_delay_ms,
+                      encode_configuration_frame(1, configuration_, get_time()));
+    }
+  }
+
+  Mapping mapping_;
+  MetricsRecorder recorder_;
+  StreamDecoder decoder_;
+  Configuration configuration_{.units = {make_simulated_unit(1, {})}, .data_rate = 50};
+  /// In transit, by arrival time.
+  std::multimap<int, Bytes> frames_;
+  int now_ms_ = 0;
+  bool is_streaming_ = false;
+};
+
+void check_reordering(const std::string& stream_keys, int reply_delay_ms, int data_delay_ms) {
+  for (int index = 0; index < 120 && !testing::Test::HasFailure(); ++index) {
+    SCOPED_TRACE(testing::Message() << stream_keys << ", reply_delay_ms " << reply_delay_ms
+                                    << ", data_delay_ms " << data_delay_ms << ", index " << index);
+    TwoPathDevice device(stream_keys);
+    device.reply_delay_ms = reply_delay_ms;
+    device.data_delay_ms = data_delay_ms;
+    device.run_milliseconds(1500);
+    device.is_flagged = true;
+    device.run_milliseconds(600 + (index * 3));
+    device.double_scale();
+    // The bit clears at the change, or stays set for another one.
+    device.run_milliseconds(index % 2 * 500);
+    device.is_flagged = false;
+    device.run_milliseconds(2000);
+    ASSERT_FALSE(device.sink.rows.empty());
+    for (const Row& row : device.sink.rows) {
+      ASSERT_NEAR(std::get<double>(row.at(kVoltsColumn)), 132'000, 20);
+    }
+    ASSERT_LE(device.get_reading_age(), std::chrono::milliseconds(20 + data_delay_ms));
+  }
+}
+
+TEST(ConfigurationChangeTest, ReorderingOfRepliesAndDataMisreadsNoFrame) {
+  for (const char* stream_keys : {"listen_port = 2", "protocol = 'udp'"}) {
+    for (const int delay_ms : {1, 25, 45}) {
+      check_reordering(stream_keys, delay_ms, 1);
+      check_reordering(stream_keys, 1, delay_ms);
+    }
+    check_reordering(stream_keys, 90, 90);
+  }
+  check_reordering("listen_port = 2", 300, 1);
+}
+
+TEST(ConfigurationChangeTest, LostReplyDelaysFlaggedFramesOnlyUntilTheRepeatedRequest) {
+  TwoPathDevice device("protocol = 'udp'");
+  device.run_milliseconds(500);
+  device.is_flagged = true;
+  for (int index = 0; index < 3000; ++index) {
+    device.lost_reply_count += index % 170 == 0 ? 1 : 0;
+    device.run_milliseconds(1);
+    ASSERT_LT(device.get_reading_age(), std::chrono::milliseconds(90)) << index;
+  }
+}
+
+TEST(ConfigurationChangeTest, DeviceThatIgnoresRequestsWhileStreamingIsDecoded) {
+  for (const char* stream_keys : {"", "listen_port = 2", "protocol = 'udp'"}) {
+    TwoPathDevice device(stream_keys);
+    device.ignores_requests_while_streaming = true;
+    device.run_milliseconds(1000);
+    ASSERT_FALSE(device.sink.rows.empty()) << stream_keys;
+    EXPECT_LE(device.get_reading_age(), std::chrono::milliseconds(21)) << stream_keys;
   }
 }
 
