@@ -1,4 +1,4 @@
-# The connector tried only the broker's first address
+#The connector tried only the broker's first address
 
 - **Found by:** The model tester for connectors.
 - **How it showed:** `localhost` resolved to `::1` first, and the broker listened on IPv4. Every command expired.
@@ -7,4 +7,4 @@
   reaches a later address of one family by the library's blocking call.
 - **Rejected:** Connecting by number and checking the name outside the library, which would repeat its TLS setup.
 - **Tests:** `connect.BrokerAddressTest`. Only the script and `connector_tls_tries_only_first_address` have a name with several addresses, which needs its own `/etc/hosts`.
-- **Cost:** With TLS, an earlier address of the same family that drops packets delays the connection, and a shutdown, by the kernel's connect timeout.
+- **Cost:** With TLS, an earlier address of the same family that drops packets prevents the connection. See `connector_silent_address_delays_reconnection`.

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <mosquitto.h>
 #include <mqtt_protocol.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <random>
@@ -44,6 +46,13 @@ const char* get_optional_text(const std::string& text) {
 bool is_socket_closed(mosquitto* handle) {
   pollfd socket{mosquitto_socket(handle)};
   return ::poll(&socket, 1, 0) == 1;
+}
+
+/// A broker with Nagle's algorithm holds its next packet until this TCP acknowledgement, which the
+/// kernel would delay by 40 ms. A failure only costs that time.
+void flush_tcp_acknowledgement(mosquitto* handle) {
+  const int is_enabled = 1;
+  ::setsockopt(mosquitto_socket(handle), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof is_enabled);
 }
 
 mosquitto* create_handle(BrokerSession* session) {
@@ -94,7 +103,17 @@ BrokerSession::~BrokerSession() {
 // mosquitto.h pairs mosquitto_connect_async() with the library's own thread. In 2.0.11, that thread
 // ends without a callback after a TLS error, and reconnects with a call that can block for minutes.
 void BrokerSession::run_loop(const BrokerOptions& options) {
-  const BrokerAddress address = select_broker_address(options, resolve_host(options.host));
+  const auto addresses = resolve_host(options.host);
+  BrokerOptions selection = options;
+  if (addresses.size() > 1) {
+    try {
+      selection.address_index = probe_addresses(options, addresses, kConnectTimeout, is_closed_);
+    } catch (const std::runtime_error& error) {
+      close_session(error.what());
+      return;
+    }
+  }
+  const BrokerAddress address = select_broker_address(selection, addresses);
   int result = (address.is_blocking ? mosquitto_connect_bind : mosquitto_connect_bind_async)(
       handle_.get(), address.host.c_str(), options.port, kKeepAliveSeconds,
       get_optional_text(address.bind_address));
@@ -175,8 +194,9 @@ void BrokerSession::set_callbacks() {
         kGetSession(data)->handle_subscription_reply(
             message_id, count > 0 ? *reason_codes : MQTT_RC_UNSPECIFIED);
       });
-  mosquitto_publish_v5_callback_set(handle, [](mosquitto*, void* data, int message_id,
+  mosquitto_publish_v5_callback_set(handle, [](mosquitto* client, void* data, int message_id,
                                                int reason_code, const mosquitto_property*) {
+    flush_tcp_acknowledgement(client);
     if (!kGetSession(data)->is_closed_) {
       kGetSession(data)->handlers_.on_reply(message_id, reason_code);
     }

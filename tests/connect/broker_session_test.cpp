@@ -1,5 +1,7 @@
 // The parts of a broker session that need no broker.
 #include <gtest/gtest.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include "connect_mqtt/arrival_clock.h"
 #include "connect_mqtt/broker_address.h"
@@ -44,6 +46,38 @@ TEST(BrokerAddressTest, AttemptsCoverEveryAddressAndKeepTheNameForTls) {
       list_attempts("ca.pem"),
       (std::vector<BrokerAddress>{
           {"broker", "::"}, {"broker", "0.0.0.0"}, {"broker", "0.0.0.0", true}, {"broker", "::"}}));
+}
+
+TEST(BrokerAddressTest, ProbeSkipsRefusingAndSilentAddresses) {
+  using boost::asio::ip::make_address;
+  using boost::asio::ip::tcp;
+  const std::vector addresses{make_address("127.0.0.1"), make_address("127.0.0.2"),
+                              make_address("127.0.0.3")};
+  boost::asio::io_context io_context;
+  const tcp::acceptor broker(io_context, {addresses[1], 0});
+  const std::uint16_t port = broker.local_endpoint().port();
+  tcp::socket refusing(io_context, tcp::endpoint(addresses[0], port));
+  // A listener whose queue is full drops each SYN.
+  tcp::acceptor silent(io_context, {addresses[2], port});
+  silent.listen(0);
+  tcp::socket queued(io_context);
+  queued.connect(silent.local_endpoint());
+
+  const std::atomic<bool> is_cancelled = false;
+  for (const char* ca_file : {"", "ca.pem"}) {
+    for (const std::size_t index : {0, 1, 2}) {
+      EXPECT_EQ(probe_addresses({.port = port, .ca_file = ca_file, .address_index = index},
+                                addresses, std::chrono::minutes(1), is_cancelled),
+                1);
+    }
+  }
+  // With TLS, the library would block at the silent address.
+  EXPECT_THROW(probe_addresses({.port = port, .ca_file = "ca.pem"}, {addresses[2], addresses[1]},
+                               milliseconds(300), is_cancelled),
+               std::runtime_error);
+  EXPECT_THROW(probe_addresses({.port = port}, {addresses[0], addresses[0]}, std::chrono::hours(1),
+                               is_cancelled),
+               std::runtime_error);
 }
 
 }  // namespace
