@@ -89,10 +89,10 @@ Actuator::~Actuator() {
       context_.client.cancel_stream(*stream);
     }
   }
-  if (const auto sequence = queue_.get_finished_sequence(); sequence > acknowledged_sequence_) {
+  if (const auto position = find_unacknowledged_position()) {
     const Future<std::optional<Error>> result;
-    context_.client.acknowledge_cursor(context_.client.get_home_site(), mapping_.cursor, *sequence,
-                                       result.get_callback());
+    context_.client.acknowledge_position(context_.client.get_home_site(), mapping_.cursor,
+                                         *position, result.get_callback());
     std::ignore = result.is_ready(kFinalAcknowledgementTimeout);
   }
 }
@@ -176,6 +176,7 @@ void Actuator::reopen_cursor() {
 }
 
 void Actuator::handle_change(std::uint64_t sequence, const Change& change) {
+  record_positions_[sequence] = position_;
   queue_.add_change(sequence, change, context_.client.get_site_time(), position_.front() - 1);
   if (queue_.get_command_count() >= kMaxPendingCommands ||
       queue_.get_report_count() >= kMaxPendingReports) {
@@ -190,6 +191,7 @@ void Actuator::handle_change(std::uint64_t sequence, const Change& change) {
 }
 
 void Actuator::handle_gap(std::uint64_t first_sequence, std::uint64_t missed_count) {
+  record_positions_[first_sequence + missed_count - 1] = position_;
   // Only the first shard has commands. The gap of a restore precedes every record.
   if (!previous_position_.empty() && previous_position_ != position_ &&
       previous_position_.front() == position_.front()) {
@@ -220,6 +222,18 @@ void Actuator::send_publications() {
   }
 }
 
+std::optional<StreamPosition> Actuator::find_unacknowledged_position() {
+  const std::optional<std::uint64_t> sequence = queue_.get_finished_sequence();
+  const auto unfinished =
+      sequence ? record_positions_.upper_bound(*sequence) : record_positions_.begin();
+  if (unfinished == record_positions_.begin()) {
+    return std::nullopt;
+  }
+  const StreamPosition& position =
+      record_positions_.erase(record_positions_.begin(), std::prev(unfinished))->second;
+  return position != acknowledged_position_ ? std::optional(position) : std::nullopt;
+}
+
 void Actuator::acknowledge_periodically() {
   // Without a broker, this logs each missed command when it expires.
   queue_.expire_commands(context_.client.get_site_time());
@@ -232,19 +246,19 @@ void Actuator::acknowledge_periodically() {
     reopen_cursor();
   }
   send_publications();
-  const std::optional<std::uint64_t> sequence = queue_.get_finished_sequence();
-  if (sequence > acknowledged_sequence_ && !std::exchange(is_acknowledging_, true)) {
-    const auto handle_result = [this, sequence](const std::optional<Error>& error) {
+  const std::optional<StreamPosition> position = find_unacknowledged_position();
+  if (position && !std::exchange(is_acknowledging_, true)) {
+    const auto handle_result = [this, position](const std::optional<Error>& error) {
       is_acknowledging_ = false;
       if (error) {
         context_.metrics.report_error("cursor " + mapping_.cursor, "acknowledgement",
                                       error->message);
       } else {
-        acknowledged_sequence_ = sequence;
+        acknowledged_position_ = *position;
       }
     };
-    context_.client.acknowledge_cursor(
-        context_.client.get_home_site(), mapping_.cursor, *sequence,
+    context_.client.acknowledge_position(
+        context_.client.get_home_site(), mapping_.cursor, *position,
         [mailbox = mailbox_, handle_result](std::optional<Error>&& error) {
           mailbox->post_task(std::bind_front(handle_result, std::move(error)));
         });

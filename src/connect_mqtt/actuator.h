@@ -29,6 +29,8 @@ class Actuator {
   void handle_change(std::uint64_t sequence, const Change& change);
   void handle_gap(std::uint64_t first_sequence, std::uint64_t missed_count);
   void send_publications();
+  /// Returns the position after the finished records, unless it is acknowledged.
+  std::optional<StreamPosition> find_unacknowledged_position();
   void acknowledge_periodically();
 
   const Mapping& mapping_;
@@ -51,7 +53,10 @@ class Actuator {
   StreamPosition previous_position_;
   /// Where the first subscription has started.
   std::optional<std::uint64_t> start_sequence_;
-  std::optional<std::uint64_t> acknowledged_sequence_;
+  /// The position after each record from the last finished one on, by sequence number. A merged
+  /// number would be ambiguous, because each reopening merges the shards in another order.
+  std::map<std::uint64_t, StreamPosition> record_positions_;
+  StreamPosition acknowledged_position_;
   bool is_acknowledging_ = false;
   BrokerConnection connection_;
 };

@@ -390,6 +390,29 @@ TEST_F(MqttConnectorTest, AtASiteWithShardsNumbersCommandsByTheFirstShardAlone) 
   wait_for_output("split", "command table split has a shard_column");
 }
 
+TEST_F(MqttConnectorTest, AtASiteWithShardsAcknowledgesABacklogThatOutlastsAReopening) {
+  constexpr int kCommandCount = 50;
+  start_sharded_cluster();
+  apply_definitions(
+      fmt::format("{} CREATE TABLE split (site integer, id integer, PRIMARY KEY (site, id)) "
+                  "WITH (site_column = site, shard_column = id, shard_range_size = 1)",
+                  kTestSchema));
+  start_broker();
+  start_actuator("actuator");
+  programs_.at("broker").send_signal(SIGSTOP);
+  for (int step = 1; step <= kCommandCount; ++step) {
+    commit_statement(fmt::format("INSERT INTO split VALUES (0, {})", (2 * step) + 1));
+    commit_command(step);
+  }
+  for (int step = 1; step <= kCommandCount; ++step) {
+    commit_statement(fmt::format("DELETE FROM split WHERE site = 0 AND id = {}", (2 * step) + 1));
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(2500));
+  programs_.at("broker").send_signal(SIGCONT);
+  device_->wait_for_event(fmt::format("sent {}", kCommandCount));
+  EXPECT_TRUE(wait_for_integer("SELECT max(lag_records) FROM firmdb_cursors", 0));
+}
+
 TEST_F(MqttConnectorTest, ReportsTheCommandsOfDroppedAndRedefinedTables) {
   start_broker();
   start_actuator("actuator");
