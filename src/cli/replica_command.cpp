@@ -103,7 +103,8 @@ class ReplicaChange {
       prepare_added_nodes();
     }
     follow_change();
-    print_progress("The voters of site {} are {}.\n", shard_, format_nodes(get_voters()));
+    print_progress("The voters of {} are {}.\n", launcher::describe_shard(config_, shard_),
+                   format_nodes(get_voters()));
     if (const ReplicaSet listed = change_.removed & config_.get_replicas(shard_); !listed.empty()) {
       print_progress(
           "Now replace the address of {} by \"{}\" in every copy of the cluster file, stop it and "

@@ -124,7 +124,10 @@ void print_table(const config::ClusterConfig& config, const std::vector<NodeRepo
           status->catalog_version,
           offset ? fmt::format("{:+.1f}", Milliseconds(offset->get_midpoint()).count()) : "-",
           status->versions.supported,
-          fmt::to_string(fmt::join(launcher::list_current_voters(status->membership), ",")),
+          // A nonmember's voters come from its cluster file, or are outdated.
+          status->role == "nonmember"
+              ? "-"
+              : fmt::to_string(fmt::join(launcher::list_current_voters(status->membership), ",")),
           address);
     } else {
       fmt::print(kRowFormat, node, report.get_role(), "-", "-", "-", "-", "-", "-", address);

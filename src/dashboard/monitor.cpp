@@ -26,7 +26,9 @@ Json describe_node(const config::ReplicaConfig& replica, const launcher::NodeRep
     node["applied_index"] = status->applied_index;
     node["version"] = status->versions.supported;
     node["active_version"] = status->versions.active;
-    node["voters"] = launcher::list_current_voters(status->membership);
+    node["voters"] = status->role == "nonmember"
+                         ? std::vector<ReplicaIndex>()
+                         : launcher::list_current_voters(status->membership);
     node["is_diverged"] = status->is_diverged;
     for (const NodeStatus::Metric& metric : status->metrics) {
       if (metric.name == "firmdb_admission_level") {

@@ -17,13 +17,6 @@ std::string describe_node(const config::ClusterConfig& config, NodeId node) {
                      config::format_address(config.get_replica(node).address));
 }
 
-std::string describe_shard(const config::ClusterConfig& config, ShardId shard) {
-  const SiteId site = get_site(shard);
-  return config.sites.at(site).shards.size() == 1
-             ? fmt::format("site {}", site)
-             : fmt::format("shard {} of site {}", get_shard_index(shard), site);
-}
-
 /// True if the leader of the shard of `node` is adding or removing it.
 bool is_changing_membership(const std::vector<NodeReport>& reports, NodeId node) {
   return std::ranges::any_of(reports, [&](const NodeReport& report) {
@@ -83,28 +76,32 @@ void diagnose_clocks(const config::ClusterConfig& config, const std::vector<Node
   }
 }
 
-void diagnose_node(const std::string& name, const Result<NodeStatus>& result, bool is_changing,
+void diagnose_node(const std::string& name, const NodeReport& report, bool is_changing,
                    std::vector<std::string>& problems) {
-  if (const auto* error = std::get_if<Error>(&result)) {
+  if (const auto* error = std::get_if<Error>(&report.status)) {
     problems.push_back(fmt::format("{} does not answer: {}", name, error->message));
     return;
   }
-  const auto& status = std::get<NodeStatus>(result);
+  const auto& status = std::get<NodeStatus>(report.status);
   if (status.role == "nonmember") {
-    // Only a member receives the log.
+    // Only a member receives the log. A removed one applies no entry after a restart.
     const char* remedy =
         status.applied_index > 0
             ? R"(it has been removed, so replace its address by "removed" in the cluster file)"
-            : "add it with `firmdb replica add`, or take it out of the cluster file";
+            : "if it is new, run `firmdb replica add`; if it has been removed, replace its address "
+              "by \"removed\" in the cluster file";
     if (!is_changing) {
       problems.push_back(fmt::format("{} is no member: {}", name, remedy));
     }
   } else if (status.role != "leader" && status.role != "follower") {
     problems.push_back(fmt::format("{} has the role {}", name, status.role));
   }
-  if (!status.unreachable_sites.empty()) {
-    problems.push_back(
-        fmt::format("{} cannot reach site {}", name, fmt::join(status.unreachable_sites, ", ")));
+  std::vector<SiteId> sites = status.unreachable_sites;
+  if (std::erase(sites, report.node.site) > 0) {
+    problems.push_back(fmt::format("{} cannot reach another shard of its own site", name));
+  }
+  if (!sites.empty()) {
+    problems.push_back(fmt::format("{} cannot reach site {}", name, fmt::join(sites, ", ")));
   }
   for (const std::string& warning : status.warnings) {
     problems.push_back(fmt::format("{}: {}", name, warning));
@@ -131,6 +128,13 @@ std::optional<ClockOffset> measure_clock_offset(const NodeReport& report) {
   const WallTime node_time(
       std::chrono::round<Duration>(std::chrono::duration<double>(metric->value)));
   return ClockOffset{node_time - report.received_at, node_time - report.sent_at};
+}
+
+std::string describe_shard(const config::ClusterConfig& config, ShardId shard) {
+  const SiteId site = get_site(shard);
+  return config.sites.at(site).shards.size() == 1
+             ? fmt::format("site {}", site)
+             : fmt::format("shard {} of site {}", get_shard_index(shard), site);
 }
 
 std::string format_nodes(ShardId shard, const std::vector<ReplicaIndex>& replicas) {
@@ -219,7 +223,7 @@ Diagnosis diagnose_cluster(const config::ClusterConfig& config,
   diagnose_layouts(config, reports, diagnosis.problems);
   diagnose_clocks(config, reports, diagnosis.problems);
   for (const NodeReport& report : reports) {
-    diagnose_node(describe_node(config, report.node), report.status,
+    diagnose_node(describe_node(config, report.node), report,
                   report.get_role() == "nonmember" && is_changing_membership(reports, report.node),
                   diagnosis.problems);
     if (report.get_role() == "leader") {

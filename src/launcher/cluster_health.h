@@ -44,6 +44,8 @@ std::optional<std::string> describe_membership_change(const config::ClusterConfi
                                                       const NodeStatus::Membership& membership);
 /// The replicas that a quorum can need now: no learner, and both sets in the joint phase.
 std::vector<ReplicaIndex> list_current_voters(const NodeStatus::Membership& membership);
+/// "site 1", or "shard 2 of site 1" if that site has several.
+std::string describe_shard(const config::ClusterConfig& config, ShardId shard);
 /// The nodes that have answered, and whose cluster files list other nodes than `config`.
 std::vector<NodeId> list_nodes_with_other_layout(const config::ClusterConfig& config,
                                                  const std::vector<NodeReport>& reports);

@@ -83,6 +83,20 @@ TEST(ClusterHealthTest, AdvisesToAddOnlyAnUnusedReplica) {
   EXPECT_THAT(changing.operations, ElementsAre(HasSubstr("is changing its voters")));
 }
 
+TEST(ClusterHealthTest, AdviceWithoutAnAppliedEntryAlsoCoversARemovedReplica) {
+  EXPECT_THAT(diagnose_nonmember({0, 1, 2}, 0).problems,
+              ElementsAre(HasSubstr("if it has been removed")));
+}
+
+TEST(ClusterHealthTest, UnreachableSiblingIsNotCalledAnUnreachableSite) {
+  const NodeStatus status{.role = "leader", .unreachable_sites = {0, 2}};
+  EXPECT_THAT(
+      diagnose_cluster(config::make_local_config({1, 1}), {{.node = {0, 0}, .status = status}})
+          .problems,
+      ElementsAre(HasSubstr("cannot reach another shard of its own site"),
+                  HasSubstr("cannot reach site 2")));
+}
+
 TEST(ClusterHealthTest, CurrentVotersAreThoseThatAQuorumCanNeed) {
   EXPECT_THAT(list_current_voters({{0, 1, 2}, {1, 2, 3}, "learning"}), ElementsAre(0, 1, 2));
   EXPECT_THAT(list_current_voters({{0, 1, 2}, {1, 2, 3}, "joint"}), ElementsAre(0, 1, 2, 3));
