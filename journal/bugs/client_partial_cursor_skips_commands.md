@@ -1,4 +1,4 @@
-# A cursor that only some shards had skipped the others' commands
+#A cursor that only some shards had skipped the others' commands
 
 - **Found by:** the model tester for clients.
 - **How it showed:** A shard was down during the creation or the drop of a cursor. The next subscription delivered some commands, and
@@ -10,5 +10,4 @@
 - **Failed attempts:** Comparing only the shards' answers was rejected: a crash before the acknowledgement would lose the gap, and a
   failover during the creation would invent one.
 - **Tests:** `PartialCursorTest`, and `tests/repro/client_partial_cursor_skips_commands.py`.
-- **Cost:** One more round trip at the creation. Two processes that create one cursor at the same instant, or a cursor that an earlier
-  client has created, can get one needless gap.
+- **Cost:** One more round trip at the creation. Two processes that create one cursor at the same instant can get one needless gap.

@@ -203,7 +203,10 @@ Result<std::uint64_t> CursorService::open_cursor(const Caller& caller,
   if (const auto* sequence = std::get_if<std::uint64_t>(&start)) {
     state::Cursor& cursor = cursors_[name] = {caller.role.name, is_outcomes, *sequence};
     // Invariant: a cursor that only some shards had starts with a gap. After a restore, each does.
-    if (has_siblings() && !has_restore_gap(context_.state, cursor)) {
+    // A client of version 7 would never confirm it.
+    const auto session = context_.node.network.get_session_version(caller.peer);
+    if (has_siblings() && !has_restore_gap(context_.state, cursor) &&
+        (!session || session->peer_max_version >= kClusterVersion8)) {
       cursor.acknowledged_at = make_creation_token(caller, request);
     }
     context_.log.append_record(state::CursorRecord{name, cursor});
