@@ -5,4 +5,4 @@
 - **Cause:** The second firing's probe found nothing to write, because the first one had not written yet. It ended as `not_needed` behind another rule, and superseded nothing.
 - **Fix:** After 33% of its time, an idle repeat supersedes the earlier firings of its own rule.
 - **Tests:** `engine.BreakerTest.IdleRepeatSupersedesItsOwnRuleBeforeItEnds`; script `rules_idle_probe_drops_last_change`.
-- **Cost:** None. The change is still lost if the first firing commits within that 33% while the other rule keeps waiting.
+- **Cost:** None.

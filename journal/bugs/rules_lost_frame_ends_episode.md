@@ -5,4 +5,4 @@
 - **Cause:** `check_frames` omitted a fresh sensor's lost frame without recording it as a skipped input.
 - **Fix:** A probe records the frame's time as that of a skipped reading.
 - **Tests:** `engine.SkippedFrameTest.LostFrameEndsNoEpisode`; script `rules_lost_frame_ends_episode`.
-- **Cost:** A fresh sensor that is in none of the frames keeps each episode open for 60 s, with a report.
+- **Cost:** See [a sensor that is in no frame](rules_unaligned_sensor_keeps_episode_open.md).

@@ -458,6 +458,14 @@ void FiringOrder::on_firing_ended(const state::Firing& firing) {
   if (families.size() == 1) {
     sensors_.erase(sensor);
   } else {
+    // A probe that has found nothing to write may precede a write of this family.
+    for (Family& other : families) {
+      if (other.waiter && other.rule == family->rule &&
+          family->started_at != MonotonicTime::max() &&
+          (other.waiter->effect == Effect::kNone || other.waiter->effect == Effect::kProbing)) {
+        other.waiter->effect = Effect::kNotProbed;
+      }
+    }
     families.erase(family);
     mark_changed(sensor->first);
   }
@@ -566,7 +574,7 @@ void FiringOrder::supersede_families(std::span<Family> earlier, Family& family) 
         continue;
       }
       const EpisodeId id(root.firing.episode->key, other.rule);
-      if (other.is_once && other.criticality < root.criticality) {
+      if (other.criticality < root.criticality) {
         preempted_episodes_.insert(id);
       }
       if (!was_superseded && !is_starved_by(other, family)) {

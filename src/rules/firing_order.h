@@ -58,7 +58,7 @@ class FiringOrder {
                                                            program::RuleId rule) const;
   /// Whether a firing of `rule` for the sensor waits for an earlier one.
   [[nodiscard]] bool has_waiter(ByteView key, program::RuleId rule) const;
-  /// Whether a more critical rule has superseded a firing of the open episode of a `once` rule.
+  /// Whether a more critical rule has superseded a firing of the open episode of `rule`.
   [[nodiscard]] bool is_preempted(ByteView key, program::RuleId rule) const {
     return preempted_episodes_.contains(EpisodeId(key, rule));
   }

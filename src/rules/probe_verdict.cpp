@@ -18,6 +18,19 @@ bool lacks_input(const site::NodeContext& node, const ProbedSample& sample, Wall
              kMaxEpisodeSilence;
 }
 
+/// Whether an earlier probe would have written although it lacked such inputs as `sample` does.
+bool was_skipped_in_overload(const site::NodeContext& node, const ProbedSample& sample,
+                             const ProbeHistory& history) {
+  // Each probe computes the start of a site's outage from two clocks.
+  constexpr Duration kTolerance = std::chrono::milliseconds(1);
+  const WallTime skipped_until = history.last_write_skipped_until;
+  // The time of a sensor that is in no frame, or has just begun to send NaN, advances with each
+  // probe.
+  const bool is_advancing = node.steps.to_steady_time(skipped_until) >= history.last_write_at;
+  return history.last_write_at != WallTime() && history.last_write_at < sample.sampled_at &&
+         (is_advancing || sample.skipped_until <= skipped_until + kTolerance);
+}
+
 std::uint64_t hash_key(ByteView key) { return XXH3_64bits(key.data(), key.size()); }
 
 }  // namespace
@@ -25,7 +38,7 @@ std::uint64_t hash_key(ByteView key) { return XXH3_64bits(key.data(), key.size()
 void ProbeHistory::add_probe(const ProbedSample& sample) {
   const bool is_later = sample.sampled_at > last_write_at;
   if (is_later && sample.has_write) {
-    *this = {.last_write_at = sample.sampled_at};
+    *this = {.last_write_at = sample.sampled_at, .last_write_skipped_until = sample.skipped_until};
   } else if (is_later && sample.failures.empty()) {
     idle_since = std::min(idle_since, sample.sampled_at);
   }
@@ -63,15 +76,12 @@ ProbeVerdict judge_probe(const site::NodeContext& node, const program::Rule& rul
                ? make_failure(Reason::kSuperseded)
                : ProbeVerdict();
   }
-  // An input does not matter if the overload was still visible after its loss.
-  const WallTime overloaded_at = history.last_write_at < sample.sampled_at
-                                     ? std::max(written_at, history.last_write_at)
-                                     : written_at;
   // Inputs that fail in turn keep an episode open no longer than a single one.
   const WallTime idle_since = std::max(
       {std::min(history.idle_since, sample.sampled_at), written_at, node.steps.get_stable_since()});
   // A waiting step fixes the set of keys too.
-  if (episode.progress.is_fixed() && lacks_input(node, sample, overloaded_at) &&
+  if (episode.progress.is_fixed() && lacks_input(node, sample, written_at) &&
+      !was_skipped_in_overload(node, sample, history) &&
       sample.sampled_at - idle_since <= kMaxEpisodeSilence) {
     return make_failure(Reason::kStaleReading);
   }

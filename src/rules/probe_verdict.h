@@ -30,6 +30,8 @@ struct ProbeVerdict {
 struct ProbeHistory {
   /// The latest one that would have written.
   WallTime last_write_at;
+  /// That probe's ProbedSample::skipped_until.
+  WallTime last_write_skipped_until;
   /// The first one after that which would not, and has not failed.
   WallTime idle_since = WallTime::max();
 

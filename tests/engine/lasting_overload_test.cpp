@@ -171,6 +171,29 @@ TEST_F(SkippedFrameTest, LostFrameEndsNoEpisode) {
   EXPECT_EQ(count_sheds(0), 1);
 }
 
+TEST_F(SkippedFrameTest, SensorThatIsInNoFrameKeepsNoEpisodeOpen) {
+  for (int index = 0; index < 20; ++index) {
+    submit_flow(0, 1, 10);
+    run_for(3ms);
+    publish_frames({index % 10 < 5 ? kNormalMw : kOverloadMw}, 1);
+  }
+  EXPECT_EQ(count_sheds(0), 2);
+}
+
+TEST_F(LastingOverloadTest, NanThatArrivesAfterTheProbeOfItsTimeEndsNoEpisode) {
+  define_sum_check("true");
+  for (int index = 0; index < 15; ++index) {
+    const WallTime time = cluster.get_time();
+    for (const int line : {0, 1}) {
+      const double mw = line == 1 && index / 5 == 1 ? std::nan("") : 600;
+      clients[0]->run_request<PublishResult>(&client::ClientCore::publish_readings, "flow",
+                                             std::vector<Row>{{0, line, mw, time}});
+      run_for(20ms);
+    }
+  }
+  EXPECT_EQ(count_sheds(0), 1);
+}
+
 TEST_F(SkippedFrameTest, SensorThatFailedBeforeTheWriteKeepsNoEpisodeOpen) {
   publish_frames({100, 100}, 2);
   for (const double mw : {kNormalMw, kOverloadMw, kNormalMw, kOverloadMw}) {

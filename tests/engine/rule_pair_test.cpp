@@ -217,6 +217,25 @@ TEST_F(BreakerTest, HangingCheckThatAnAlarmHasSupersededRefusesNoShortTrip) {
   EXPECT_EQ(get_load(3, 0), 0);
 }
 
+TEST_F(BreakerTest, IdleRepeatIsProbedAgainAfterItsRuleHasWritten) {
+  define_waiting_reclosure();
+  define_procedure(
+      "await_meter(p_mw float8)",
+      "IF p_mw > 1000 THEN SELECT mw INTO far_mw FROM far_flow WHERE site = 1; END IF;");
+  define_procedure("copy_state(p_mw float8)", R"(
+    SELECT load_kw INTO load FROM feeder WHERE site = 3 AND id = 0;
+    IF p_mw > 1000 THEN CALL await_voltage(); ELSIF load = 77 THEN CALL open_breaker(); END IF;)");
+  define_rule("changed", "WHERE NEW.mw <> OLD.mw",
+              "copy_state(NEW.mw), repeat => '1us', deadline => '3s'");
+  define_rule("other", "", "await_meter(NEW.mw), criticality => 2");
+  publish_far_end(std::nan(""));
+  publish_series({500, 1200, 500}, 50ms);
+  run_for(600ms);
+  publish_voltage(400);
+  run_for(2s);
+  EXPECT_EQ(get_load(3, 0), 0);
+}
+
 TEST_F(BreakerTest, IdleRepeatSupersedesItsOwnRuleBeforeItEnds) {
   define_waiting_reclosure();
   define_procedure("await_other()", "SELECT mw INTO far_mw FROM far_flow WHERE site = 2;");
@@ -257,12 +276,22 @@ TEST_F(BreakerTest, ReclosureDoesNotFollowTheTripOfAnExpiry) {
   EXPECT_EQ(get_load(3, 0), 0);
 }
 
-TEST_F(BreakerTest, OnceReclosureDoesNotFollowAMoreCriticalTrip) {
+/// The parameter is whether a new leader inherits the reclosure.
+class OnceReclosureTest : public BreakerTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Failovers, OnceReclosureTest, testing::Bool());
+
+TEST_P(OnceReclosureTest, DoesNotFollowAMoreCriticalTrip) {
   define_waiting_reclosure();
   define_rule("reclose", "WHERE NEW.mw > 100",
               "await_voltage(), repeat => 'once', criticality => 2");
   define_rule("trip", kHigh, "open_breaker(), deadline => '300ms', criticality => 15");
-  publish_series({500, 1200, 1200, 1200, 1200}, 100ms);
+  publish_series({500}, 100ms);
+  if (GetParam()) {
+    fail_over(0);
+    run_for(500ms);
+  }
+  publish_series({1200, 1200, 1200, 1200}, 100ms);
   ASSERT_EQ(get_load(3, 0), 0);
   publish_voltage(400);
   publish_series({1200, 500}, 100ms);
