@@ -290,4 +290,21 @@ bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
   return true;
 }
 
+ColumnMask list_intent_columns(const Execution& execution, const ReadPlan& plan) {
+  ColumnMask columns = 0;
+  for (const Write& write : execution.store->get_visible_writes()) {
+    ColumnMask intent_columns = 0;
+    for (const Assignment& assignment : write.assignments) {
+      intent_columns |=
+          assignment.kind != AssignmentKind::kSet ? get_column_bit(assignment.column) : 0;
+    }
+    if ((intent_columns & ~columns) != 0 && std::ranges::any_of(plan, [&](const PlannedRead& read) {
+          return read.request.site == write.site && read.request.range.contains(write.key);
+        })) {
+      columns |= intent_columns;
+    }
+  }
+  return columns;
+}
+
 }  // namespace firmdb::program

@@ -20,4 +20,7 @@ void select_lazily(Execution& execution, const Query& query, const ReadPlan& pla
 bool try_update_lazily(Execution& execution, const Query& query, RowHandle& row,
                        QueryResult& result, LazyUpdate& update);
 
+/// Returns the columns on which earlier statements have intents within the ranges of `plan`.
+ColumnMask list_intent_columns(const Execution& execution, const ReadPlan& plan);
+
 }  // namespace firmdb::program

@@ -209,7 +209,10 @@ class Modification {
     const ColumnMask written_columns = is_update ? query_.updated_columns : kAllColumns;
     // Two runs of a statement that does not write what it reads cannot invalidate each other.
     const bool needs_lock = !is_update || (get_read_columns() & written_columns) != 0;
-    if (narrow_ranges(execution_, table_, get_used_columns(), needs_lock, plan)) {
+    // Only the stored value shows whether an intent that the statement overwrites overflows.
+    const ColumnMask overwritten_intents = list_intent_columns(execution_, plan) & written_columns;
+    if (narrow_ranges(execution_, table_, get_used_columns() | overwritten_intents,
+                      needs_lock || overwritten_intents != 0, plan)) {
       checked_columns_ = written_columns;
     }
   }

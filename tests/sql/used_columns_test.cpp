@@ -186,5 +186,22 @@ TEST(UsedColumnsTest, WrittenRowsAreLimitedForEachShardAndInTotal) {
               testing::HasSubstr("more than 2048 rows in a transaction block;"));
 }
 
+TEST(UsedColumnsTest, RangeWriteChecksTheIntentThatItOverwrites) {
+  for (const char* statement : {"UPDATE u SET e = 7", "DELETE FROM u"}) {
+    TestDatabase database = make_database(0);
+    database.put_row("u", {0, 0, 5, 0});
+    const auto add_and_overwrite = [&](int amount) {
+      return database
+          .run_transaction(
+              fmt::format("DO $$ BEGIN UPDATE u SET e = e + {} WHERE site = 0 AND id = 0; "
+                          "{} WHERE site = 0 AND id < 5; END $$",
+                          amount, statement))
+          .outcome.error.reason;
+    };
+    EXPECT_EQ(add_and_overwrite(2147483643), Reason::kDataError) << statement;
+    EXPECT_EQ(add_and_overwrite(2147483642), Reason::kNone) << statement;
+  }
+}
+
 }  // namespace
 }  // namespace firmdb::sql
