@@ -51,9 +51,51 @@ std::optional<StoredRows> LookupReader::read_rows(const Table& table, const Read
   Window* const window = can_read_ahead ? find_or_add_window(table, request) : nullptr;
   if (window == nullptr) [[likely]] {
     execution_.charge_steps(requests_.is_exact() ? kStepsPerSearch : kStepsPerRequest);
-    return execution_.store->request_rows(request);
+    return reads_history(request) && request.range.is_point()
+               ? read_sensor_history(request)
+               : execution_.store->request_rows(request);
   }
   return window->rows ? std::optional(find_rows(table, *window, request)) : std::nullopt;
+}
+
+std::optional<StoredRows> LookupReader::read_sensor_history(const ReadRequest& request) {
+  const auto& range = std::get<HistoryRange>(request.sample_filter);
+  std::pair sensor(request.get_shard(), Key(request.range.begin));
+  const bool is_frame = range.first_time == range.last_time;
+  if (const auto entry = sensor_histories_.find(sensor);
+      is_frame && entry != sensor_histories_.end() && !request.is_for_update &&
+      entry->second.is_optional == request.is_optional) {
+    if (const std::optional<StoredRows> rows = find_frame(entry->second, range)) {
+      return rows;
+    }
+  }
+  const std::optional<StoredRows> rows = execution_.store->request_rows(request);
+  if (!is_frame && rows && !rows->empty() && range.max_sample_count == UINT32_MAX) {
+    sensor_histories_[std::move(sensor)] = {*rows, request.is_optional};
+  }
+  return rows;
+}
+
+std::optional<StoredRows> LookupReader::find_frame(SensorHistory& history,
+                                                   const HistoryRange& frame) {
+  if (history.samples.empty()) {
+    for (const StoredRow& row : history.rows) {
+      if (row.stored_expiry == kHistorySample) {
+        history.samples.emplace(decode_sample_time(row.row, frame.time_column), row);
+      }
+    }
+    execution_.charge_steps(history.samples.size());
+  }
+  const auto [first, end] = history.samples.equal_range(frame.first_time);
+  if (first == end) {
+    return std::nullopt;
+  }
+  StoredRowBuffer buffer;
+  buffer.add_row(history.rows.front());
+  std::for_each(first, end, [&](const auto& sample) { buffer.add_row(sample.second); });
+  const StoredRows rows = buffer.get_rows();
+  execution_.charge_bytes(rows.bytes.size());
+  return StoredRows{execution_.arena.copy_text(rows.bytes), rows.row_count};
 }
 
 LookupReader::Window* LookupReader::find_or_add_window(const Table& table,

@@ -41,6 +41,19 @@ class LookupReader {
   /// By their first key.
   using Windows = std::map<Key, Window, std::less<>>;
 
+  /// The last range of one sensor's history that a lookup has read.
+  struct SensorHistory {
+    StoredRows rows;
+    bool is_optional = false;
+    /// The samples of `rows` by their times. The first lookup of a frame fills it.
+    std::multimap<WallTime, StoredRow> samples;
+  };
+
+  /// As read_rows() for the history of one sensor. A frame of a range that it has read needs no
+  /// request, so a join on the time counts against the limit once for each sensor.
+  std::optional<StoredRows> read_sensor_history(const ReadRequest& request);
+  /// Returns the sensor's row and its samples at `frame`, or nullopt if `history` has none.
+  std::optional<StoredRows> find_frame(SensorHistory& history, const HistoryRange& frame);
   /// Returns one of RowStore::get_sensor_ranges() that answers `request`, or nullptr.
   Window* find_sensor_range(const ReadRequest& request);
   /// Returns a window that covers `request` or has not arrived, or else nullptr.
@@ -53,6 +66,8 @@ class LookupReader {
   RequestCounter requests_{kMaxReadRequests / 4, SIZE_MAX};
   /// For the leading RowStore::get_sensor_ranges().
   std::vector<Window> sensor_ranges_;
+  /// By shard and key.
+  std::map<std::pair<ShardId, Key>, SensorHistory> sensor_histories_;
   /// By table, shard and kind of SampleFilter.
   absl::node_hash_map<std::tuple<TableId, ShardId, std::size_t>, Windows> windows_;
 };

@@ -156,5 +156,26 @@ TEST_F(HistoryTest, RetirementAbortsAWriterThatHasReadAClosedFrame) {
   }
 }
 
+TEST_F(NamedFrameTest, JoinOnTheTimeReadsEachSensorOnce) {
+  constexpr int kPairCount = 3000;
+  const int frame = 11;
+  run_until(get_frame_time(frame));
+  std::vector<Row> rows;
+  rows.reserve(2 * std::size_t{kPairCount});
+  for (int id = 0; id < kPairCount; ++id) {
+    rows.push_back({1, 10'000 + id, get_frame_time(frame), 1.0});
+    rows.push_back({1, 20'000 + id, get_frame_time(frame), 2.0});
+  }
+  publish_rows(1, rows);
+  run_for(50ms);
+  EXPECT_EQ(
+      query_rows(1, format_query("SELECT sum(b.frame) FROM phasor_history a, phasor_history b "
+                                 "WHERE a.site = 1 AND a.id BETWEEN 10000 AND 19999 AND "
+                                 "a.at >= {1} AND b.site = 1 AND b.id = a.id + 10000 AND "
+                                 "b.at = a.at",
+                                 frame)),
+      (Rows{{2.0 * kPairCount}}));
+}
+
 }  // namespace
 }  // namespace firmdb::sim
