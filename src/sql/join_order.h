@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "program/catalog.h"
+#include "sql/compile_error.h"
 #include "sql/compile_limits.h"
 
 namespace firmdb::sql {
@@ -29,6 +30,8 @@ struct JoinCandidate {
   std::optional<TableSet> prerequisites;
   /// The ways in which the conditions give the full key of a reading that must not be missing.
   std::vector<FixedColumns> required_keys;
+  /// Those of `required_keys` that need the list of an `IN (SELECT ...)`, and its position.
+  std::vector<std::pair<FixedColumns, Position>> listed_keys;
   /// For a history relation without a start of its own: the tables that give its range one.
   TableSet range_start_tables;
 };

@@ -106,6 +106,19 @@ void choose_hash_keys(Scope& scope, Join& join) {
   join.table_filter = make_conjunction(scope, std::move(own_conjuncts));
 }
 
+/// Returns an uncorrelated subquery of `alternative` that alone gives a key column, or nullptr.
+const Expression* find_key_list(const Table& table, const KeyAlternative& alternative) {
+  const auto found = absl::c_find_if(alternative, [&](const KeyPredicate& listed) {
+    return listed.list != nullptr && !listed.is_correlated &&
+           absl::c_linear_search(table.primary_key, listed.column) &&
+           absl::c_none_of(alternative, [&](const KeyPredicate& other) {
+             return other.column == listed.column && other.kind == PredicateKind::kEqual &&
+                    other.list == nullptr;
+           });
+  });
+  return found != alternative.end() ? found->list : nullptr;
+}
+
 class JoinPlanner {
  public:
   JoinPlanner(Scope& scope, FromClause& clause)
@@ -125,7 +138,9 @@ class JoinPlanner {
     propagate_constants(scope_, clause_.conditions.conjuncts);
     check_version_7_order(fresh_tables);
     const ExpressionList conjuncts = clause_.conditions.conjuncts;
-    const std::vector<std::size_t> order = choose_join_order(list_candidates(fresh_tables, false));
+    const std::vector<JoinCandidate> candidates = list_candidates(fresh_tables, false);
+    const std::vector<std::size_t> order = choose_join_order(candidates);
+    check_listed_keys(candidates, order);
     for (const std::size_t index : order) {
       query.joins.push_back(plan_table(
           index, make_scan(sources_[index], fresh_tables[index], last_known_columns[index])));
@@ -145,13 +160,38 @@ class JoinPlanner {
     for (std::size_t index = 0; index < sources_.size(); ++index) {
       candidates.push_back(describe_table(index, is_version_7));
       if (requires_readings(index, fresh_tables)) {
-        candidates.back().required_keys = list_required_keys(index, is_version_7);
+        add_required_keys(index, candidates.back(), is_version_7);
       }
       if (sources_[index].is_history) {
         require_time_sources(index, candidates.back(), is_version_7);
       }
     }
     return candidates;
+  }
+
+  /// Rejects a new statement if `order` reads a table before the rest of its listed keys is known.
+  /// The start of a history range can force such an order, which is then accepted.
+  void check_listed_keys(const std::vector<JoinCandidate>& candidates,
+                         std::span<const std::size_t> order) const {
+    if (scope_.catalog.is_compiling_stored_definition ||
+        absl::c_any_of(candidates, [](const JoinCandidate& candidate) {
+          return candidate.range_start_tables.any();
+        })) {
+      return;
+    }
+    TableSet joined;
+    for (const std::size_t index : order) {
+      const Table& table = *candidates[index].table;
+      for (const auto& [columns, position] : candidates[index].listed_keys) {
+        if (!is_full_key(table, columns, joined)) {
+          throw_error(position,
+                      "this list would omit a missing reading of {}, whose key depends on a table "
+                      "that is read later; add is_fresh() to the table that should be scanned",
+                      table.name);
+        }
+      }
+      joined.set(index);
+    }
   }
 
   /// A node of cluster version 7 may compile a new definition too. It can choose another order, and
@@ -564,8 +604,8 @@ class JoinPlanner {
     }
   }
 
-  /// Returns JoinCandidate::required_keys. A condition applies once all of its tables are joined.
-  std::vector<FixedColumns> list_required_keys(std::size_t index, bool is_version_7) {
+  /// Sets `required_keys` and `listed_keys`. A condition applies once all of its tables are joined.
+  void add_required_keys(std::size_t index, JoinCandidate& candidate, bool is_version_7) {
     const std::optional<Conditions>& left_join = clause_.left_join_conditions[index];
     const Table& table = *sources_[index].table;
     const Expression* const condition = make_conjunction(
@@ -577,7 +617,7 @@ class JoinPlanner {
     for (const Expression* conjunct : predicates.conjuncts) {
       conjunct_tables.push_back(list_tables(conjunct, Operation::kJoinedColumn));
     }
-    std::vector<FixedColumns> keys;
+    std::vector<FixedColumns>& keys = candidate.required_keys;
     for (const KeyAlternative& alternative : predicates.alternatives) {
       FixedColumns columns;
       for (const KeyPredicate& predicate : alternative) {
@@ -587,6 +627,9 @@ class JoinPlanner {
         }
       }
       if (is_full_key(table, columns, TableSet().set()) && !absl::c_linear_search(keys, columns)) {
+        if (const Expression* const list = find_key_list(table, alternative)) {
+          candidate.listed_keys.emplace_back(columns, list->position);
+        }
         keys.push_back(std::move(columns));
         if (!scope_.catalog.is_compiling_stored_definition) {
           check_limit(keys.size(), kMaxRequiredKeys,
@@ -595,7 +638,6 @@ class JoinPlanner {
         }
       }
     }
-    return keys;
   }
 
   /// Joins the table `index`, and applies the conditions whose last table it is.

@@ -68,7 +68,7 @@ class Extractor {
     for (; conjunct_ < result_.conjuncts.size(); ++conjunct_) {
       const Expression* condition = result_.conjuncts[conjunct_];
       if (use_ == KeyUse::kRequiredReadings && !is_version_7_) {
-        condition = expose_equalities(scope_, condition);
+        condition = expose_equalities(scope_, table_, condition);
       }
       multiply_alternatives(result_.alternatives, normalize_condition(*condition));
     }

@@ -20,8 +20,12 @@ const Expression* make_filter(Scope& scope, ExpressionList branches) {
 
 class EqualityExposer {
  public:
-  EqualityExposer(Scope& scope, const Expression& root)
-      : scope_(scope), can_grow_(root.node_count <= kMaxRewrittenNodes) {}
+  EqualityExposer(Scope& scope, const Table& table, const Expression& root)
+      : scope_(scope), can_grow_(root.node_count <= kMaxRewrittenNodes) {
+    for (const program::ColumnIndex column : table.primary_key) {
+      key_columns_ |= column < program::kLastMaskBit ? program::get_column_bit(column) : 0;
+    }
+  }
 
   /// Returns a condition that is true if and only if `condition` is `expected`.
   const Expression* rewrite_condition(const Expression* condition, bool expected) {
@@ -54,6 +58,41 @@ class EqualityExposer {
     return !has_row_test || !has_computed_result;
   }
 
+  /// Whether `expression` has a subquery or a computed value, which could fail as a key.
+  static bool has_computed_value(const Expression* expression) {
+    return expression->operation == kSubquery ||
+           (expression->columns == 0
+                ? !strip_widening_cast(expression)->operands.empty()
+                : std::ranges::any_of(expression->operands, has_computed_value));
+  }
+
+  static bool is_value_list(const Expression* test) {
+    return test->operation == kOr ? std::ranges::all_of(test->operands, is_value_list)
+                                  : test->operation == kEqual || test->operation == kArrayContains;
+  }
+
+  /// Whether a CASE selects rows by their keys: its tests list values of the same key columns, and
+  /// its ELSE rejects all other rows, or each of its results uses only key columns.
+  [[nodiscard]] bool is_key_selection(const ExpressionList& operands, bool expected) const {
+    const auto uses_only_key = [&](const Expression* operand) {
+      return (operand->columns & ~key_columns_) == 0;
+    };
+    if (is_constant(operands.back(), expected) ||
+        std::ranges::any_of(operands, has_computed_value)) {
+      return false;
+    }
+    if (operands.back()->operation != kConstant) {
+      return is_value_list(operands.back()) && std::ranges::all_of(operands, uses_only_key);
+    }
+    for (std::size_t index = 0; index + 1 < operands.size(); index += 2) {
+      if (!is_value_list(operands[index]) || !uses_only_key(operands[index]) ||
+          operands[index]->columns != operands[0]->columns) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   const Expression* make_condition(Operation operation, ExpressionList operands) {
     return make_operation(scope_, operation, Type::kBoolean, std::move(operands));
   }
@@ -68,7 +107,8 @@ class EqualityExposer {
       case kOr:
         return can_grow_ ? try_rewrite_junction(condition, expected) : nullptr;
       case kCase:
-        return can_grow_ && operands.size() <= kMaxRewrittenCaseOperands && can_name_keys(operands)
+        return can_grow_ && operands.size() <= kMaxRewrittenCaseOperands &&
+                       (can_name_keys(operands) || is_key_selection(operands, expected))
                    ? rewrite_case(operands, expected)
                    : nullptr;
       case kCoalesce:
@@ -136,6 +176,7 @@ class EqualityExposer {
 
   Scope& scope_;
   bool can_grow_;
+  program::ColumnMask key_columns_ = 0;
 };
 
 /// Appends the indexes of the outer values that the subquery's own rows give their values.
@@ -191,8 +232,8 @@ const Expression* strip_widening_cast(const Expression* expression) {
   return is_widening ? strip_widening_cast(operand) : expression;
 }
 
-const Expression* expose_equalities(Scope& scope, const Expression* condition) {
-  return EqualityExposer(scope, *condition).rewrite_condition(condition, true);
+const Expression* expose_equalities(Scope& scope, const Table& table, const Expression* condition) {
+  return EqualityExposer(scope, table, *condition).rewrite_condition(condition, true);
 }
 
 SubqueryColumns list_subquery_columns(Scope& scope, const Expression& condition) {

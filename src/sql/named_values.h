@@ -10,7 +10,7 @@ const Expression* strip_widening_cast(const Expression* expression);
 
 /// Returns a condition that is true for the same rows as `condition`, in which NOT, CASE, IS TRUE,
 /// IS NOT DISTINCT FROM and the like do not hide an equality. It may be `condition` itself.
-const Expression* expose_equalities(Scope& scope, const Expression* condition);
+const Expression* expose_equalities(Scope& scope, const Table& table, const Expression* condition);
 
 struct SubqueryColumns {
   /// The columns of the current row that IN compares, with the subquery's column for each.

@@ -139,7 +139,7 @@ std::vector<program::NamedFrames> list_named_frames(Scope& scope, const program:
                                                     const ExpressionList& conjuncts) {
   ExpressionList exposed;
   for (const Expression* conjunct : conjuncts) {
-    exposed.push_back(expose_equalities(scope, conjunct));
+    exposed.push_back(expose_equalities(scope, *scan.table, conjunct));
   }
   FrameFinder finder(scope, scan);
   finder.visit_conjuncts(exposed, {}, false);

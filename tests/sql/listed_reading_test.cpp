@@ -39,6 +39,9 @@ constexpr std::array kListConditions{
     "site = 0 AND (line IN (10, 20)) = true",
     "site = 0 AND coalesce(line IN (10, 20), false)",
     "site = 0 AND CASE WHEN now() IS NULL THEN line = 40 ELSE line IN (10, 20) END",
+    "site = 0 AND CASE line WHEN 10 THEN true WHEN 20 THEN mw > 0 END",
+    "site = 0 AND CASE WHEN line IN (10, 20) THEN mw > 0 ELSE false END",
+    "site = 0 AND CASE WHEN site = 0 THEN line IN (10, 20) ELSE line = 3 END",
 };
 
 class ListedReadingTest : public testing::Test {
@@ -96,6 +99,8 @@ TEST_F(ListedReadingTest, ExcludedKeyOfAListNeedNotExist) {
 TEST_F(ListedReadingTest, CaseThatChoosesAConditionForEachRowNamesNoKey) {
   for (const char* condition :
        {"CASE line WHEN 20 THEN mw > 900 ELSE mw = 600 END",
+        "CASE WHEN line = 20 THEN mw > 900 WHEN line < 100 THEN mw = 600 END",
+        "CASE line WHEN 20 THEN mw = 900 ELSE mw = 600 END",
         "mw = 600 AND CASE line WHEN 20 THEN false ELSE true END",
         "CASE WHEN line IN (SELECT 20) THEN mw > 900 ELSE mw = 600 END",
         "CASE WHEN mw > 5000 THEN line = (SELECT line FROM corridor) ELSE mw = 600 END"}) {
@@ -151,6 +156,24 @@ TEST_F(ListedReadingTest, CorrelatedSubqueryCannotGiveAKey) {
         "site = 0 AND EXISTS (SELECT 1 FROM corridor c WHERE c.line >= f.line AND c.line < 12)"}) {
     EXPECT_EQ(sum_flows(condition), "600") << condition;
   }
+}
+
+TEST_F(ListedReadingTest, ListIsRejectedIfItsTableIsReadBeforeItsSiteIsKnown) {
+  const std::string condition =
+      "q.site = f.site AND q.line = 15 AND f.line IN (SELECT line FROM corridor WHERE site = 0)";
+  for (const char* tables : {"flow q, flow f", "flow f, flow q"}) {
+    const auto sum_joined_flows = [&](std::string_view other_condition) {
+      return database.run_query(fmt::format("SELECT sum(f.mw) FROM {} WHERE {} AND {}", tables,
+                                            condition, other_condition));
+    };
+    EXPECT_THAT(sum_joined_flows("true"), HasSubstr("would omit a missing reading")) << tables;
+    EXPECT_EQ(sum_joined_flows("q.site = 0"), kMissing) << tables;
+    EXPECT_EQ(sum_joined_flows("is_fresh(q.sampled_at)"), kMissing) << tables;
+    EXPECT_EQ(sum_joined_flows("is_fresh(f.sampled_at)"), "600") << tables;
+  }
+  EXPECT_EQ(database.run_query("SELECT sum(f.mw) FROM flow f JOIN flow q USING (site, line) "
+                               "WHERE f.line IN (SELECT 10)"),
+            "600");
 }
 
 }  // namespace
