@@ -73,6 +73,32 @@ def list_abandoned_lines(outcomes: list[firmdb.Outcome]) -> set[tuple]:
     }
 
 
+def identify_action(outcome: firmdb.Outcome, procedure: str) -> tuple:
+    return (*outcome.firing_reading.key, outcome.firing_reading.sampled_at, procedure)
+
+
+def list_ended_failures(outcomes: list[firmdb.Outcome]) -> list[tuple]:
+    """The actions that never committed in the episodes of the last line, which have all ended."""
+    committed = {
+        (outcome.parent_id, outcome.procedure)
+        for outcome in outcomes
+        if outcome.status == "committed"
+    }
+    failures = []
+    for root in filterfalse(is_report, outcomes):
+        if root.procedure != "check_line" or root.arguments[1] != len(LINES):
+            continue
+        if root.status == "committed":
+            failures += [
+                identify_action(root, procedure)
+                for procedure in set(CHILD_PROCEDURES["check_line"])
+                if (root.transaction_id, procedure) not in committed
+            ]
+        else:
+            failures.append(identify_action(root, root.procedure))
+    return failures
+
+
 class ArchiveTestCase(ClusterTestCase):
     launcher: subprocess.Popen[str]
     unpacked_at: datetime
@@ -233,6 +259,13 @@ class UpgradeTest(ArchiveTestCase):
             self.assertEqual({line for _, line, *_ in reports}, {len(LINES)})
             messages = Counter(report.message for report in filter(is_report, outcomes))
             self.assertEqual(set(messages.values()), {1})
+            self.assertCountEqual(
+                [
+                    identify_action(report, report.procedure)
+                    for report in filter(is_report, outcomes)
+                ],
+                list_ended_failures(outcomes),
+            )
         abandoned_lines = list_abandoned_lines(outcomes)
         actions = self.query_rows("SELECT site, line, local_count, remote_count FROM action")
         self.assertEqual(len(actions), len(SITES) * len(LINES))
