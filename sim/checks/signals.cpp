@@ -13,6 +13,8 @@ using program::WindowFunction;
 /// The outcomes of one rule and signal, by sample time.
 struct SignalOutcomes {
   std::multimap<WallTime, const Outcome*> firings;
+  /// When the outcome of a firing with a transient failure was received.
+  std::map<const Outcome*, WallTime> failure_times;
   /// Those of a window that is unknown, which have no arguments.
   std::set<WallTime> reports;
 };
@@ -29,6 +31,9 @@ SignalOutcomes collect_outcomes(const Audit& audit, std::string_view rule, RowKe
       outcomes.reports.insert(outcome.firing_reading->sampled_at);
     } else {
       outcomes.firings.emplace(outcome.firing_reading->sampled_at, &outcome);
+      if (has_transient_failure(outcome)) {
+        outcomes.failure_times.emplace(&outcome, entry.received_at);
+      }
     }
   }
   return outcomes;
@@ -96,6 +101,11 @@ void check_episode(const Audit& audit, const KnownSamples& samples, const Signal
     const bool is_due = is_alarm && !*is_open;
     audit.findings.expect((first != end) == is_due, "window.episode",
                           "the sample at {} expected {} firings", time, is_due ? 1 : 0);
+  }
+  if (const auto failure = outcomes.failure_times.find(previous);
+      is_alarm && failure != outcomes.failure_times.end() && failure->second < time) {
+    audit.findings.expect(first != end, "window.episode_repeats",
+                          "the sample at {} has not repeated {}", time, previous->info);
   }
   is_open = maximum ? is_alarm : is_open;
 }

@@ -104,23 +104,47 @@ void check_repeats(const Audit& audit, RowKey sensor, const SensorHistory& sampl
   }
 }
 
-/// After an interrupted firing, the first alarm sample that follows its outcome fires at the
-/// latest.
+/// When the last outcome of `record` and its descendants arrived. It is nullopt if a result was
+/// unknown, which counts as a write.
+std::optional<WallTime> find_settlement_time(const Audit& audit, const TransactionRecord& record) {
+  if (record.unknown_notice != nullptr || record.handoff_notice != nullptr) {
+    return std::nullopt;
+  }
+  WallTime last = record.streamed->received_at;
+  for (const Outcome* child : record.children) {
+    const auto time = find_settlement_time(audit, audit.transactions.at(child->info.id));
+    if (!time) {
+      return std::nullopt;
+    }
+    last = std::max(last, *time);
+  }
+  return last;
+}
+
+/// After a firing that was interrupted or had a known transient failure, the first alarm sample
+/// that follows its outcomes fires at the latest.
 void check_resumptions(const Audit& audit, const SensorHistory& samples,
                        const SensorFirings& firings) {
   for (const auto& [fired_at, record] : firings) {
     const bool has_fired_again = std::prev(firings.upper_bound(fired_at))->second != record;
-    if (has_fired_again || record->commit != nullptr || !is_interrupted(audit, *record)) {
+    const bool was_interrupted = record->commit == nullptr && is_interrupted(audit, *record);
+    std::optional<WallTime> failed_at;
+    if (was_interrupted) {
+      failed_at = record->streamed->received_at;
+    } else if (may_stay_due(audit, *record)) {
+      failed_at = find_settlement_time(audit, *record);
+    }
+    if (has_fired_again || !failed_at) {
       continue;
     }
-    const auto due = std::find_if(
-        samples.upper_bound(record->streamed->received_at), samples.end(), [](const auto& sample) {
+    const auto due =
+        std::find_if(samples.upper_bound(*failed_at), samples.end(), [](const auto& sample) {
           return sample.second.level >= kAlarmLevel && sample.second.get_acceptance_time();
         });
     if (due != samples.end() && audit.are_clocks_correct(due->first)) {
       audit.findings.expect(firings.upper_bound(fired_at) != firings.upper_bound(due->first),
-                            "P4.once_resumes", "no firing has replaced {} by {}", record->id,
-                            due->first);
+                            was_interrupted ? "P4.once_resumes" : "P4.once_repeats",
+                            "no firing has replaced {} by {}", record->id, due->first);
     }
   }
 }
