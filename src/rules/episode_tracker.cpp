@@ -667,6 +667,9 @@ void EpisodeTracker::fire_rule(const Rule& rule, const RowEvent& event, FiringKi
   if (is_repeat) {
     const state::EpisodeProgress& progress = view_.find_episode(event.key, rule.id)->progress;
     root.is_due = rule.repeat != RepeatPolicy::kInterval || !progress.may_have_written();
+    if (root.is_due) {
+      root.max_child_criticality = get_retry_shape(event.catalog, rule.procedure).max_criticality;
+    }
     // An interval rule has several open firings, whose protections would overlap without end.
     root.replaces_superseded_firing =
         rule.repeat != RepeatPolicy::kInterval && was_superseded(rule, progress);

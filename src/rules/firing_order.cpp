@@ -527,7 +527,10 @@ bool FiringOrder::depends_on_effect(const Family& family, const Family& later) {
   return family.precedes(later) && family.rule != later.rule &&
          !family.demand.supersedes(family.criticality) && !is_compatible(family, later) &&
          (family.criticality == criticality ||
-          (family.criticality < criticality) == family.is_episode_open);
+          (family.criticality < criticality
+               ? family.is_episode_open
+               : !family.is_episode_open &&
+                     family.criticality <= later.waiter->root.max_child_criticality));
 }
 
 bool FiringOrder::is_starved_by(const Family& family, const Family& later) const {

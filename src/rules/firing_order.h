@@ -35,6 +35,8 @@ struct SensorFiring {
   bool fires_on_change = false;
   /// Its rule's previous firing was superseded.
   bool replaces_superseded_firing = false;
+  /// With `is_due`: no descendant declares a higher criticality.
+  Criticality max_child_criticality = 0;
 };
 
 class FiringOrder {

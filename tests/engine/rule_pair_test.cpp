@@ -169,6 +169,24 @@ TEST_F(BreakerTest, UnreachableReclosureDoesNotFollowTheCriticalChildOfAMinorChe
   EXPECT_EQ(get_load(3, 0), 0);
 }
 
+TEST_F(BreakerTest, CheckWithoutACriticalChildIsNotProbedBehindALostSite) {
+  define_waiting_reclosure();
+  define_procedure("read_far_site()", R"(
+    load := 0;
+    FOR step IN 1..16 LOOP
+      SELECT count(*) + load + 1 INTO load FROM feeder WHERE site = 1 AND id = 10 + load;
+    END LOOP;
+    CALL open_breaker();)");
+  define_procedure("check_slowly(p_mw float8)",
+                   "IF p_mw > 1000 THEN CALL read_far_site(); END IF;");
+  define_rule("alarm", "WHERE NEW.mw < 900", "await_voltage(), site => 2, criticality => 12");
+  define_rule("trip", "", "check_slowly(NEW.mw), deadline => '340ms'");
+  publish_series({950, 500}, 50ms);
+  faults.isolate_sites({2}, Direction::kBoth, 3s);
+  publish_series({950, 950, 1200}, 400ms);
+  EXPECT_EQ(get_load(3, 0), 0);
+}
+
 TEST_F(BreakerTest, FiringLimitRefusesTheRuleWithTheMostWaiters) {
   define_rule("other", "", "copy_flow(NEW.mw), repeat => '1us'");
   define_rule("trip", kHigh, "open_breaker(), deadline => '300ms'");
