@@ -621,9 +621,12 @@ void FiringOrder::apply_probe(const ProbedSample& sample) {
 bool FiringOrder::advance_probe(std::span<const Family> earlier, Family& family, bool can_wait) {
   const MonotonicTime now = context_.node.now.monotonic;
   const Waiter& waiter = *family.waiter;
-  if (!waiter.root.is_due || waiter.root.replaces_first_firing ||
-      std::ranges::none_of(earlier,
-                           [&](const Family& other) { return depends_on_effect(other, family); })) {
+  // The search is linear for each waiter, so it is skipped while it can change nothing.
+  const bool is_early = waiter.effect == Effect::kNotProbed && can_wait && now < waiter.probe_at;
+  if (!waiter.root.is_due || waiter.root.replaces_first_firing || is_early ||
+      std::ranges::none_of(earlier, [&](const Family& other) {
+        return other.rule != family.rule && depends_on_effect(other, family);
+      })) {
     return true;
   }
   if (waiter.effect == Effect::kNotProbed && (!can_wait || now >= waiter.probe_at)) {
