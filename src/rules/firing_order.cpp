@@ -527,7 +527,10 @@ bool FiringOrder::depends_on_effect(const Family& family, const Family& later) {
   return family.precedes(later) && family.rule != later.rule &&
          !family.demand.supersedes(family.criticality) && !is_compatible(family, later) &&
          (family.criticality == criticality ||
-          (family.criticality < criticality) == family.is_episode_open);
+          (family.criticality < criticality
+               ? family.is_episode_open
+               : !family.is_episode_open &&
+                     family.criticality <= later.waiter->root.max_child_criticality));
 }
 
 bool FiringOrder::is_starved_by(const Family& family, const Family& later) const {
@@ -618,9 +621,12 @@ void FiringOrder::apply_probe(const ProbedSample& sample) {
 bool FiringOrder::advance_probe(std::span<const Family> earlier, Family& family, bool can_wait) {
   const MonotonicTime now = context_.node.now.monotonic;
   const Waiter& waiter = *family.waiter;
-  if (!waiter.root.is_due || waiter.root.replaces_first_firing ||
-      std::ranges::none_of(earlier,
-                           [&](const Family& other) { return depends_on_effect(other, family); })) {
+  // The search is linear for each waiter, so it is skipped while it can change nothing.
+  const bool is_early = waiter.effect == Effect::kNotProbed && can_wait && now < waiter.probe_at;
+  if (!waiter.root.is_due || waiter.root.replaces_first_firing || is_early ||
+      std::ranges::none_of(earlier, [&](const Family& other) {
+        return other.rule != family.rule && depends_on_effect(other, family);
+      })) {
     return true;
   }
   if (waiter.effect == Effect::kNotProbed && (!can_wait || now >= waiter.probe_at)) {
