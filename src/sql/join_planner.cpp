@@ -139,7 +139,14 @@ class JoinPlanner {
     check_version_7_order(fresh_tables);
     const ExpressionList conjuncts = clause_.conditions.conjuncts;
     const std::vector<JoinCandidate> candidates = list_candidates(fresh_tables, false);
-    const std::vector<std::size_t> order = choose_join_order(candidates);
+    std::vector<std::size_t> order = choose_join_order(candidates);
+    if (const std::size_t count = count_missing_starts(candidates, order); count > 0) {
+      // A stored definition must not lose a start that it had in cluster version 7.
+      std::vector<std::size_t> old_order = choose_join_order(list_candidates(fresh_tables, true));
+      if (count_missing_starts(candidates, old_order) < count) {
+        order = std::move(old_order);
+      }
+    }
     check_listed_keys(candidates, order);
     for (const std::size_t index : order) {
       query.joins.push_back(plan_table(
@@ -167,6 +174,31 @@ class JoinPlanner {
       }
     }
     return candidates;
+  }
+
+  /// Counts the history relations that `order` reads before any table that starts their range.
+  std::size_t count_missing_starts(const std::vector<JoinCandidate>& candidates,
+                                   std::span<const std::size_t> order) {
+    std::size_t count = 0;
+    TableSet joined;
+    for (const std::size_t index : order) {
+      joined.set(index);
+      if (candidates[index].range_start_tables.any()) {
+        ExpressionList ready = list_ready_conjuncts(index, joined);
+        count += take_sample_times(*candidates[index].table, ready).has_start() ? 0 : 1;
+      }
+    }
+    return count;
+  }
+
+  /// Returns the conditions of the table `index` that use only the tables `joined`, localized.
+  ExpressionList list_ready_conjuncts(std::size_t index, TableSet joined) {
+    ExpressionList ready;
+    std::ranges::copy_if(clause_.left_join_conditions[index].value_or(clause_.conditions).conjuncts,
+                         std::back_inserter(ready), [&](const Expression* conjunct) {
+                           return is_subset(list_tables(conjunct), joined);
+                         });
+    return localize_list(ready, index);
   }
 
   /// Rejects a new statement if `order` reads a table before the rest of its listed keys is known.
@@ -209,11 +241,7 @@ class JoinPlanner {
       }
       ExpressionList conjuncts =
           clause_.left_join_conditions[index].value_or(clause_.conditions).conjuncts;
-      ExpressionList ready;
-      std::ranges::copy_if(conjuncts, std::back_inserter(ready), [&](const Expression* conjunct) {
-        return is_subset(list_tables(conjunct), joined);
-      });
-      ready = localize_list(ready, index);
+      ExpressionList ready = list_ready_conjuncts(index, joined);
       const program::Scan scan = make_scan(sources_[index], true, nullptr);
       *scan.history = take_sample_times(*scan.table, ready);
       std::ranges::copy(clause_.conditions.conjuncts, std::back_inserter(conjuncts));

@@ -47,5 +47,25 @@ TEST(StoredQueryTest, StartOfARangeOutranksTheKeysOfAList) {
   }
 }
 
+TEST(StoredQueryTest, ChainOfJoinsOnTheTimeStartsAtTheRange) {
+  TestDatabase database(kTables);
+  program::CatalogSource source = database.catalog->source;
+  std::ranges::find(source.definitions, "p", &program::Definition::name)->sql =
+      "CREATE PROCEDURE p() LANGUAGE plpgsql AS $$ BEGIN "
+      "PERFORM count(*) FROM flow_history other, flow_history reference, flow_history a "
+      "WHERE a.at >= now() AND a.line IN (SELECT n FROM mark) AND reference.site = a.site AND "
+      "reference.line = 0 AND reference.at = a.at AND other.site = reference.site AND "
+      "other.at = reference.at; END $$";
+  database.catalog = std::get<std::shared_ptr<const program::Catalog>>(compile_catalog(source));
+  int range_count = 0;
+  for (const program::ReadRequest& request : database.run_statement("CALL p()").reads) {
+    if (const auto* const range = std::get_if<program::HistoryRange>(&request.sample_filter)) {
+      EXPECT_FALSE(range->is_start_optional);
+      ++range_count;
+    }
+  }
+  EXPECT_GT(range_count, 0);
+}
+
 }  // namespace
 }  // namespace firmdb::sql
