@@ -1,4 +1,4 @@
-"""BUGS.md, status: the voters omit a replica that does not vote, a removed one is not to be added, shards are named.
+"""In the status, the voters omit a replica that does not vote, a removed one is not to be added, shards are named.
 
 Trigger:  a replica that has not been added runs. Another is removed and restarted. Then a shard loses its majority.
 Expected: no row lists the new replica as a voter, no advice to add the removed one, and no unreachable "site 0".

@@ -1,4 +1,4 @@
-"""PROMISES R9, docs/rules.md, Episodes: a probe that would write nothing ends the episode, unless `is_fresh` skips "an
+"""docs/rules.md, Episodes: a probe that would write nothing ends the episode, unless `is_fresh` skips "an
 input that was still available at the last write". docs/signals.md: `is_fresh` "skips failed sensors and lost frames".
 
 Trigger: a rule without a condition sums one frame with is_fresh(). One sensor has lost its time source, so its samples
