@@ -1,4 +1,4 @@
-#A cursor that only some shards had skipped the others' commands
+# A cursor that only some shards had skipped the others' commands
 
 - **Found by:** the model tester for clients.
 - **How it showed:** A shard was down during the creation or the drop of a cursor. The next subscription delivered some commands, and

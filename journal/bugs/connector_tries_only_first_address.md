@@ -1,4 +1,4 @@
-#The connector tried only the broker's first address
+# The connector tried only the broker's first address
 
 - **Found by:** The model tester for connectors.
 - **How it showed:** `localhost` resolved to `::1` first, and the broker listened on IPv4. Every command expired.
