@@ -122,6 +122,12 @@ std::optional<state::FenceWork> make_fence_work(const site::LeaderContext& conte
       link->fences};
 }
 
+bool writes_only_at(const program::WriteSet& writes, SiteId site) {
+  return std::ranges::all_of(writes.parts, [site](const program::WriteSet::Part& part) {
+    return get_site(part.shard) == site;
+  });
+}
+
 }  // namespace
 
 void Execution::commit_effects(Transaction& transaction) {
@@ -206,10 +212,7 @@ void Execution::begin_commit(Transaction& transaction, const program::Effects& e
         list_input_shards(*transaction.catalog, writes_, context_.get_shard());
   }
   // An islanded site must commit its own writes, so those need no witness at another site.
-  const bool is_local =
-      std::ranges::all_of(writes_.parts, [&](const program::WriteSet::Part& part) {
-        return get_site(part.shard) == context_.get_site();
-      });
+  const bool is_local = writes_only_at(writes_, context_.get_site());
   const state::ShardList& witnesses = is_local ? kNoWitnesses : context_.router.get_witnesses();
   const WallTime data_deadline = find_earliest_expiry(effects.readings) -
                                  attempt.get_expiry_lead() - context_.node.options.max_clock_error;
